@@ -33,4 +33,4 @@ which leaves the rest to repairs and to the tenants that are already there.
 
 One replica leaves a filling disk at a time, because the manager cannot tell how much a move frees. Moving an unwritten clone
 frees almost nothing and takes its full size on the target. That is now bounded by the 15%, but it is still waste: clones do
-not yet share data after a rebuild.
+not yet share data after a rebuild. Stores now report what they share, so [such moves are no longer chosen](rebalancing.md).

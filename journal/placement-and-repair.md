@@ -20,7 +20,8 @@ may scan all volumes.
 - **Sorted indexes and a repair queue.** A heartbeat re-ranks its own disks. A volume is checked when
   something about it changes, and a refused one sleeps until a disk becomes eligible.
 - **Rebalance only if the move cannot be reversed**, even when the thin volume fills up. In the test
-  that doubles three nodes to six, the number of moves equals the replicas on the new nodes.
+  that doubles three nodes to six, the number of moves equals the replicas on the new nodes. The rule now
+  [counts the real data](rebalancing.md) instead of a full volume.
 
 ## Growth
 

@@ -302,6 +302,9 @@ pub struct SpaceReport {
     pub lacks_log_space: bool,
     /// The disk's reserve for metadata is gone too, so a repair would wait for space.
     pub lacks_repair_space: bool,
+    /// The part of `used_bytes` in data files that a clone or its source has too.
+    #[serde(default, with = "crate::since_v6")]
+    pub shared_bytes: u64,
 }
 
 /// How far a full store's lack of space has gone. Each level implies the previous ones.

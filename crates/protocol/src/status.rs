@@ -103,6 +103,9 @@ pub struct ReplicaStatus {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct ReplicaStatistics {
     pub used_bytes: u64,
+    /// The part of `used_bytes` that the replica shares with a clone or its source, and that its deletion would not free.
+    #[serde(default)]
+    pub shared_bytes: u64,
     /// Mutations that were sent to the replica and that it does not hold yet.
     pub lag_count: u64,
     /// Block data that rebuilds and repairs have copied to the replica.

@@ -108,9 +108,9 @@ async fn populate_directory(
 fn mark_files_shared(context: &Context) -> Vec<FileId> {
     let mut files = Vec::new();
     let slots = &mut *context.slots.borrow_mut();
-    for (number, segment) in slots.segments.iter_mut().enumerate() {
-        if segment.committed.used_count > 0 {
-            segment.is_shared = true;
+    for number in 0..slots.segments.len() {
+        if slots.segments[number].committed.used_count > 0 {
+            slots.set_shared(number, true);
             files.push(build_file_id(FileKind::Segment, number));
         }
     }

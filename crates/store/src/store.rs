@@ -21,6 +21,7 @@ use crate::maintenance::{needs_round, run_round};
 use crate::manifest::StoreMetadata;
 use crate::pacing::{MaintenanceBudget, Pacer};
 use crate::recovery::open_store;
+use crate::slot::SLOT_BYTES;
 use crate::space::budget::SpaceBudget;
 use crate::space::monitor::Pressure;
 use crate::space::reserve::{count_lookahead_slots, extend_slot_reserve, poll_reserve_check};
@@ -297,6 +298,7 @@ impl Store {
         };
         SpaceReport {
             used_bytes: context.get_used_bytes(),
+            shared_bytes: context.slots.borrow().shared_count * SLOT_BYTES,
             is_full: context.get_pressure() == Pressure::Full || shortage > SpaceShortage::None,
             shortage,
             lacks_repair_space: context.space_retries.borrow().is_blocked()

@@ -376,6 +376,10 @@ impl VolumeRecord {
         self.replicas.iter().any(|replica| replica.disk == disk && replica.is_queued)
     }
 
+    pub fn is_replica_moving(&self, disk: DiskId) -> bool {
+        self.replicas.iter().any(|replica| replica.disk == disk && replica.is_moving)
+    }
+
     pub fn is_placed(&self, disk: DiskId) -> bool {
         self.iter_disks().any(|placed| placed == disk)
     }

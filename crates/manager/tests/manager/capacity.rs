@@ -6,6 +6,8 @@ use pipevol_api::ErrorCode::*;
 use pipevol_api::*;
 use pipevol_manager::rules::*;
 use pipevol_protocol::VolumeId;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 
 use crate::disks::get_disk;
 use crate::fleet::{Fleet, assert_refused};
@@ -192,4 +194,75 @@ fn new_volumes_are_refused_for_low_space_and_beyond_the_provisioning_limit() {
         PlacementRefused,
         "cannot resize",
     );
+}
+
+/// Makes the stores of `volume` on `r0` share all but `own_gib` of their data.
+fn share_data(fleet: &mut Fleet, volume: &str, own_gib: u64) {
+    let (id, disk) = (fleet.get_volume(volume).id, get_disk(fleet, "r0").id);
+    fleet.shared_bytes.insert((id, disk), fleet.data_bytes[&id] - own_gib * GIB);
+    fleet.activate_controllers();
+}
+
+#[test]
+fn rebalancing_moves_no_replica_that_would_grow() {
+    let mut fleet = Fleet::new(1, 1, 1);
+    create_full_volumes(&mut fleet, 1, &[10; 12]);
+    (1..12).for_each(|index| share_data(&mut fleet, &format!("v{index}"), index % 8));
+    fleet.add_node("r1", NodeRole::Replica, 1);
+    set_space(&mut fleet, "r0", 900, 1000);
+    set_space(&mut fleet, "r1", 1000, 1000);
+    run_with_space_accounting(&mut fleet, 200);
+    assert_eq!((fleet.count_stores("r1"), fleet.list_replica_nodes("v0")), (1, vec!["r1".into()]));
+}
+
+#[test]
+fn filling_disk_gives_up_the_replica_that_frees_most_and_no_unwritten_clone() {
+    let mut fleet = Fleet::new(1, 1, 1);
+    create_full_volumes(&mut fleet, 1, &[50, 40, 5]);
+    [("v0", 0), ("v1", 20)]
+        .into_iter()
+        .for_each(|(name, own_gib)| share_data(&mut fleet, name, own_gib));
+    fleet.change_node("r0", NodeAction::Cordon).unwrap();
+    fleet.add_node("r1", NodeRole::Replica, 1);
+    set_space(&mut fleet, "r1", 1000, 1000);
+    // Another program keeps taking the space that each move frees.
+    set_space(&mut fleet, "r0", 9, 100);
+    fleet.run_seconds(60);
+    let events = fleet.manager.list_events(&EventQuery::default()).into_iter();
+    let moves = events.filter(|event| event.kind == EventKind::ReplicaPlaced);
+    assert_eq!(Vec::from_iter(moves.filter_map(|event| event.volume)), ["v1", "v2"]);
+}
+
+/// Doubles three disks of 1,024 GiB that hold twelve volumes of 256 GiB with random amounts of data.
+/// Returns the difference between the fullest and the emptiest disk in GiB, and the number of moves.
+fn rebalance_uneven_volumes(seed: u64) -> (u64, usize) {
+    let mut random = SmallRng::seed_from_u64(seed);
+    let mut fleet = Fleet::new(1, 3, 3);
+    create_full_volumes(&mut fleet, 3, &[256; 12]);
+    let mut total_gib = 0;
+    for index in 0..12 {
+        let data_gib = 10 + 150 * random.random_range(0..=100u64).pow(3) / 1_000_000;
+        fleet.set_data_bytes(&format!("v{index}"), data_gib * GIB);
+        total_gib += data_gib;
+    }
+    let nodes = Vec::from_iter((0..6).map(|index| format!("r{index}")));
+    for (index, node) in nodes.iter().enumerate() {
+        if index >= 3 {
+            fleet.add_node(node, NodeRole::Replica, index);
+        }
+        set_space(&mut fleet, node, if index < 3 { 1024 - total_gib } else { 1024 }, 1024);
+    }
+    run_with_space_accounting(&mut fleet, 300);
+    fleet.assert_converged();
+    let free_gib = nodes.iter().map(|node| get_disk(&fleet, node).available_bytes / GIB);
+    let spread_gib = free_gib.clone().max().unwrap() - free_gib.min().unwrap();
+    (spread_gib, count_events(&fleet, EventKind::ReplicaPlaced))
+}
+
+#[test]
+fn rebalancing_evens_out_the_data_to_less_than_one_replica() {
+    let (spreads_gib, move_counts): (Vec<_>, Vec<_>) =
+        (0..10).map(rebalance_uneven_volumes).unzip();
+    assert!(spreads_gib.iter().sum::<u64>() / 10 <= 120, "{spreads_gib:?}");
+    assert!(move_counts.iter().all(|count| *count <= 18), "{move_counts:?}");
 }

@@ -66,3 +66,24 @@ fn replica_count_changes_under_load() {
     load.stop_without_errors();
     volume.assert_converged();
 }
+
+#[test]
+fn rebalancing_moves_plain_volumes_and_leaves_clones_with_their_source() {
+    let options = "replica_count = 2\noverrides.manager.policy.replacement_grace_ms = 1000";
+    let cluster = TestCluster::start_with_options(options);
+    cluster.run_command("node cordon replica-2");
+    let [_, plain] = ["image", "plain"].map(|name| {
+        let volume = cluster.create_named_volume(name, "--size 64M --replicas 1");
+        write_pattern(&volume.uri, 0..16 * MIB, Pattern(1));
+        volume
+    });
+    cluster.run_command("snapshot create image@base");
+    for index in 0..20 {
+        cluster.run_command(&format!("volume clone image@base clone-{index}"));
+    }
+    cluster.run_command("node uncordon replica-2");
+    plain.wait_for_members(&["replica-2"]);
+    plain.wait_for_replica_deletion("replica-1");
+    let events = cluster.run_command("events");
+    assert_eq!(events.matches("to reduce the load").count(), 1, "{events}");
+}

@@ -293,6 +293,7 @@ impl ShardController {
             rebuild_cursors: self.rebuild_cursors.get(&peer.disk).copied().unwrap_or_default(),
             statistics: ReplicaStatistics {
                 used_bytes: peer.used_bytes,
+                shared_bytes: peer.shared_bytes,
                 latencies: peer.latencies,
                 lag_count: match &peer.link {
                     Some(link) if !link.unheld_frames.is_empty() => link.sent.0 - peer.held.0,

@@ -52,6 +52,7 @@ pub(super) struct Peer {
     /// See [`pipevol_protocol::LoadReport::has_disk_backlog`].
     pub has_disk_backlog: bool,
     pub used_bytes: u64,
+    pub shared_bytes: u64,
     pub latencies: ReplicaLatencies,
     /// The latest round that it has answered.
     pub confirmed_round: Round,
@@ -192,6 +193,7 @@ impl Peer {
             has_deferred_repair: false,
             has_disk_backlog: false,
             used_bytes: 0,
+            shared_bytes: 0,
             latencies: ReplicaLatencies::default(),
             confirmed_round: Round(0),
             damage_count: 0,
@@ -250,6 +252,7 @@ impl Peer {
         }
         (self.held, self.durable) = (progress.held.sequence, progress.durable.sequence);
         (self.is_full, self.used_bytes) = (progress.space.is_full, progress.space.used_bytes);
+        self.shared_bytes = progress.space.shared_bytes;
         (self.shortage, self.lacks_log_space) =
             (progress.space.shortage, progress.space.lacks_log_space);
         self.lacks_repair_space = progress.space.lacks_repair_space;

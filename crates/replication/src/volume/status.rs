@@ -319,6 +319,7 @@ impl VolumeController {
         let mut rebuilt_block_count = 0;
         for (shard, peer) in self.iter_peer_statuses(disk) {
             statistics.used_bytes += peer.statistics.used_bytes;
+            statistics.shared_bytes += peer.statistics.shared_bytes;
             statistics.lag_count += peer.statistics.lag_count;
             statistics.copied_bytes += peer.statistics.copied_bytes;
             statistics.checksum_error_count += peer.statistics.checksum_error_count;

@@ -71,6 +71,10 @@ impl Segment {
         self.resident_count.saturating_sub(self.get_busy_count())
     }
 
+    fn count_shared_slots(&self) -> u64 {
+        if self.is_shared { self.resident_count.into() } else { 0 }
+    }
+
     pub fn is_writable(&self) -> bool {
         !(self.is_shared || self.is_evacuating || self.is_releasing)
     }
@@ -118,6 +122,8 @@ pub struct SlotAllocator {
     selection_countdown: u32,
     file_count: usize,
     pub resident_count: u64,
+    /// The resident slots of the shared segments.
+    pub shared_count: u64,
     /// How many slots allocations have ever made resident.
     pub growth_count: u64,
     /// The committed slots that may have been replaced, by entries in delta runs.
@@ -226,16 +232,26 @@ impl SlotAllocator {
         let number = info.file.number as usize;
         let to_slots = |bytes: u64| bytes.div_ceil(SLOT_BYTES).min(MAX_FILE_SLOTS.into()) as u32;
         let segment = self.extend_segment(number, to_slots(info.size_bytes).max(1));
-        segment.is_shared = info.link_count > 1;
+
         let resident_count =
             to_slots(info.allocated_bytes).max(segment.get_busy_count()).min(segment.length);
         self.set_resident_count(number, resident_count);
+        self.set_shared(number, info.link_count > 1);
+    }
+
+    pub fn set_shared(&mut self, number: usize, is_shared: bool) {
+        let segment = &mut self.segments[number];
+        self.shared_count -= segment.count_shared_slots();
+        segment.is_shared = is_shared;
+        self.shared_count += segment.count_shared_slots();
     }
 
     pub fn set_resident_count(&mut self, number: usize, resident_count: u32) {
         self.resident_count -= u64::from(self.segments[number].resident_count);
         self.resident_count += u64::from(resident_count);
+        self.shared_count -= self.segments[number].count_shared_slots();
         self.segments[number].resident_count = resident_count;
+        self.shared_count += self.segments[number].count_shared_slots();
         self.tail = self.tail.min(number);
     }
 

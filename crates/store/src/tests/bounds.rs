@@ -292,6 +292,7 @@ fn a_clone_copies_no_data_and_both_sides_return_shared_space() {
     assert_eq!(reply, Ok(Some(StoreReply::Done)));
     source.wait_until_idle();
     assert!(source.disk.get_used_bytes() < 260 * MIB);
+    assert_eq!(source.store.get_progress().space.shared_bytes, 256 * MIB);
     source.apply_mutations([Mutation::ChangeCatalog(DeleteSnapshot(SNAPSHOT))]);
 
     // Each side keeps one block in 512, so no segment becomes empty by itself.
@@ -309,6 +310,7 @@ fn a_clone_copies_no_data_and_both_sides_return_shared_space() {
     let mut clone = Driver::open(source.disk, StoreOptions { key, ..source.options }).unwrap();
     trim_most_blocks(&mut clone);
     assert!(clone.disk.get_used_bytes() < 2 * MIB);
+    assert_eq!(clone.store.get_progress().space.shared_bytes, 0);
 }
 
 #[test]

@@ -20,6 +20,29 @@ pub struct DiskRank {
     tie_breaker: u64,
 }
 
+/// The load of a disk or of one replica.
+#[derive(Clone, Copy, Default)]
+pub struct Load {
+    /// From the used space.
+    pub data: u64,
+    /// From the provisioned space and the replica count.
+    placement: u64,
+}
+
+impl Load {
+    pub fn get_total(self) -> u64 {
+        self.data + self.placement
+    }
+}
+
+impl std::ops::Add for Load {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self { data: self.data + other.data, placement: self.placement + other.placement }
+    }
+}
+
 /// Why a disk cannot take a replica.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Exclusion {
@@ -91,14 +114,16 @@ pub struct Candidate {
 }
 
 impl Candidate {
-    pub fn get_load(&self) -> u64 {
-        let used_bytes = self.capacity_bytes.saturating_sub(self.available_bytes);
-        self.convert_to_load(used_bytes.saturating_add(self.provisioned_bytes), self.replica_count)
+    /// The load once `freed_bytes` have left the disk.
+    pub fn get_load(&self, freed_bytes: u64) -> Load {
+        let used_bytes =
+            self.capacity_bytes.saturating_sub(self.available_bytes).saturating_sub(freed_bytes);
+        self.convert_to_load(used_bytes, self.provisioned_bytes, self.replica_count)
     }
 
-    /// The most that one replica of `size_bytes` adds to the load, which is when it is full.
-    pub fn get_max_replica_load(&self, size_bytes: u64) -> u64 {
-        self.convert_to_load(2 * size_bytes, 1)
+    /// The load of one replica of a volume of `size_bytes`, if it takes `data_bytes` on this disk.
+    pub fn get_replica_load(&self, size_bytes: u64, data_bytes: u64) -> Load {
+        self.convert_to_load(data_bytes, size_bytes, 1)
     }
 
     /// The most data that a placement may add. Absent if the disk is already below the floor of `urgency`.
@@ -128,15 +153,22 @@ impl Candidate {
     pub(super) fn compute_rank(&self, id: DiskId) -> Option<DiskRank> {
         let seed = id.0 ^ (u128::from(self.replica_count) << 64);
         self.exclusion.is_none().then(|| DiskRank {
-            load: self.get_load(),
+            load: self.get_load(0).get_total(),
             tie_breaker: Checksum::compute(&seed.to_le_bytes()).0,
         })
     }
 
-    fn convert_to_load(&self, bytes: u64, replica_count: u64) -> u64 {
-        let capacity_bytes = self.capacity_bytes.max(1);
-        let space_load = u128::from(bytes) * u128::from(FULL_LOAD) / u128::from(capacity_bytes);
-        // The cap leaves room to add loads without overflow.
-        space_load.min(1 << 60) as u64 + replica_count * (FULL_LOAD / FULL_REPLICA_COUNT)
+    fn convert_to_load(&self, used_bytes: u64, provisioned_bytes: u64, replica_count: u64) -> Load {
+        let convert_bytes = |bytes: u64| {
+            let load =
+                u128::from(bytes) * u128::from(FULL_LOAD) / u128::from(self.capacity_bytes.max(1));
+            // The cap leaves room to add loads without overflow.
+            load.min(1 << 60) as u64
+        };
+        Load {
+            data: convert_bytes(used_bytes),
+            placement: convert_bytes(provisioned_bytes)
+                + replica_count * (FULL_LOAD / FULL_REPLICA_COUNT),
+        }
     }
 }

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use pipevol_api::{ApiError, ErrorCode, FailureDomain, StoreLimit, get_variant_name};
 use pipevol_protocol::{DiskId, DomainHashes};
 
-pub(super) use self::candidate::{Candidate, DiskRank, Exclusion};
+pub(super) use self::candidate::{Candidate, DiskRank, Exclusion, Load};
 pub use self::ranking::{
     choose_disk, choose_disks, choose_shard_count, find_store_conflict, rank_controller, rank_disk,
     update_node_eligibility,

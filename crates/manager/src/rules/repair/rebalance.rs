@@ -1,4 +1,7 @@
 //! Moves replicas from filling disks and the most loaded ones to the least loaded ones.
+//!
+//! A move adds all of a volume's data to its target, but frees on its source only what no clone shares.
+//! See journal/rebalancing.md.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -10,16 +13,50 @@ use super::rebuilds::has_exceeded_grace_period;
 use super::replicas::place_replica;
 use crate::rules::cluster::Cluster;
 use crate::rules::nodes::Disk;
-use crate::rules::placement::{self, ReplicaRequest, Urgency};
-use crate::rules::volumes;
+use crate::rules::placement::{self, Load, ReplicaRequest, Urgency};
+use crate::rules::volumes::{self, Volume};
 
 /// How many disks at each end of the load order one sweep considers.
 const MAX_TARGET_DISKS: usize = 64;
 const MAX_SOURCE_DISKS: usize = 16;
 /// Disks whose loads differ by less than this part of the higher one are balanced.
 const TOLERANCE_DIVISOR: u64 = 10;
+/// The part of the added bytes that a move must free, if it only evens out loads.
+const MIN_BALANCING_FREED_PERCENT: u64 = 90;
+/// The same for a move off a filling disk.
+const MIN_RELIEVING_FREED_PERCENT: u64 = 10;
 
-/// Moves the largest replica that fits elsewhere off each disk that needs space.
+/// What the move of one replica does to the space of its source and its target.
+#[derive(Clone, Copy)]
+struct MoveCost {
+    id: VolumeId,
+    size_bytes: u64,
+    added_bytes: u64,
+    freed_bytes: u64,
+}
+
+impl MoveCost {
+    fn new(volume: &Volume, source: DiskId) -> Self {
+        let statistics =
+            volume.get_replica_status(source).map(|status| status.statistics).unwrap_or_default();
+        Self {
+            id: volume.record.id,
+            size_bytes: volume.record.size_bytes,
+            added_bytes: volume.data_bytes,
+            freed_bytes: statistics.used_bytes.saturating_sub(statistics.shared_bytes),
+        }
+    }
+
+    fn frees_at_least(&self, percent: u64) -> bool {
+        self.freed_bytes >= self.added_bytes / 100 * percent
+    }
+}
+
+fn iter_move_costs(cluster: &Cluster, source: DiskId) -> impl Iterator<Item = MoveCost> {
+    cluster.disks[&source].volumes.iter().map(move |id| MoveCost::new(&cluster.volumes[id], source))
+}
+
+/// Moves the replica that frees most, and fits elsewhere, off each disk that needs space.
 pub fn relieve_filling_disks(cluster: &mut Cluster, now: Instant) {
     let sources = cluster
         .disks
@@ -35,13 +72,13 @@ pub fn relieve_filling_disks(cluster: &mut Cluster, now: Instant) {
     targets.sort_unstable_by_key(|target| Reverse(*target));
     targets.truncate(MAX_TARGET_DISKS);
     for source in sources {
-        let volumes = cluster.disks[&source].volumes.iter();
-        let mut volumes = Vec::from_iter(volumes.map(|id| (cluster.volumes[id].data_bytes, *id)));
-        volumes.sort_unstable();
-        let choice = volumes.into_iter().rev().find_map(|(data_bytes, id)| {
+        let mut costs = Vec::from_iter(iter_move_costs(cluster, source));
+        costs.retain(|cost| cost.frees_at_least(MIN_RELIEVING_FREED_PERCENT));
+        costs.sort_unstable_by_key(|cost| Reverse((cost.freed_bytes, cost.id)));
+        let choice = costs.into_iter().find_map(|MoveCost { id, added_bytes, .. }| {
             let mut fitting = targets
                 .iter()
-                .take_while(|(spare_bytes, _)| (1..=*spare_bytes).contains(&data_bytes));
+                .take_while(|(spare_bytes, _)| (1..=*spare_bytes).contains(&added_bytes));
             Some((
                 id,
                 fitting.position(|(_, target)| can_move_replica(cluster, id, source, *target))?,
@@ -60,12 +97,9 @@ pub fn relieve_filling_disks(cluster: &mut Cluster, now: Instant) {
     }
 }
 
-/// A move can free less than its size, as with a clone, so each must end before the next is chosen.
+/// Each move must end before the next is chosen, because only the disk's report shows what it has freed.
 fn needs_space(cluster: &Cluster, disk: &Disk) -> bool {
-    let is_leaving = |id: &VolumeId| {
-        let mut replicas = cluster.volumes[id].record.replicas.iter();
-        replicas.any(|replica| replica.disk == disk.record.id && replica.is_moving)
-    };
+    let is_leaving = |id: &VolumeId| cluster.volumes[id].record.is_replica_moving(disk.record.id);
     let candidate = cluster.placement.get_disk(disk.record.id);
     disk.is_usable()
         && candidate.available_bytes < candidate.limits.move_bytes
@@ -110,28 +144,47 @@ fn is_repair_under_way(cluster: &Cluster) -> bool {
     })
 }
 
-/// A move must leave the source at least as loaded as the target even if the volume is full,
-/// so that no later move reverses it.
+/// A move must leave the source at least as loaded as the target, so that no later move reverses it.
 fn find_move(cluster: &Cluster, target: DiskId) -> Option<(VolumeId, DiskId)> {
     let target_disk = cluster.placement.get_disk(target);
-    let target_load = target_disk.get_load();
-    for (source, load) in cluster.placement.iter_disks().rev().take(MAX_SOURCE_DISKS) {
-        let difference = load.saturating_sub(target_load);
-        if difference <= load / TOLERANCE_DIVISOR {
-            break;
-        }
+    let target_load = target_disk.get_load(0);
+    let is_imbalanced = |load: &Load| {
+        load.get_total().saturating_sub(target_load.get_total())
+            > load.get_total() / TOLERANCE_DIVISOR
+    };
+    let sources = cluster.placement.iter_disks().rev().take(MAX_SOURCE_DISKS).map(|(id, _)| id);
+    let mut sources = Vec::from_iter(
+        sources.take_while(|id| is_imbalanced(&cluster.placement.get_disk(*id).get_load(0))).map(
+            |id| (id, cluster.placement.get_disk(id).get_load(sum_leaving_bytes(cluster, id))),
+        ),
+    );
+    sources.sort_by_key(|(_, load)| Reverse(load.get_total()));
+    sources.into_iter().filter(|(_, load)| is_imbalanced(load)).find_map(|(source, load)| {
         let source_disk = cluster.placement.get_disk(source);
-        let id = cluster.disks[&source].volumes.iter().find(|id| {
-            let size_bytes = cluster.volumes[id].record.size_bytes;
-            let max_shift = source_disk.get_max_replica_load(size_bytes)
-                + target_disk.get_max_replica_load(size_bytes);
-            max_shift <= difference && can_move_replica(cluster, **id, source, target)
-        });
-        if let Some(id) = id {
-            return Some((*id, source));
-        }
-    }
-    None
+        let costs = iter_move_costs(cluster, source)
+            .filter(|cost| cost.frees_at_least(MIN_BALANCING_FREED_PERCENT));
+        let mut shifts = Vec::from_iter(costs.map(|cost| {
+            let shift = source_disk.get_replica_load(cost.size_bytes, cost.freed_bytes)
+                + target_disk.get_replica_load(cost.size_bytes, cost.added_bytes);
+            (cost.id, shift)
+        }));
+        shifts.retain(|(_, shift)| shift.get_total() <= load.get_total() - target_load.get_total());
+        // The move that evens out the data best. Equal loads alone allow very different amounts of it.
+        shifts.sort_by_key(|(_, shift)| (target_load.data + shift.data).abs_diff(load.data));
+        let mut ids = shifts.into_iter().map(|(id, _)| id);
+        Some((ids.find(|id| can_move_replica(cluster, *id, source, target))?, source))
+    })
+}
+
+/// The space that the disk's unfinished moves and deletions will free.
+fn sum_leaving_bytes(cluster: &Cluster, disk: DiskId) -> u64 {
+    let moving = iter_move_costs(cluster, disk)
+        .filter(|cost| cluster.volumes[&cost.id].record.is_replica_moving(disk));
+    let removed = cluster.disks[&disk]
+        .iter_unplaced_stores()
+        .filter(|id| cluster.tombstones.contains_key(&(disk, *id)));
+    let removed_bytes = removed.filter_map(|id| Some(cluster.volumes.get(&id)?.data_bytes));
+    moving.map(|cost| cost.added_bytes).chain(removed_bytes).fold(0, u64::saturating_add)
 }
 
 fn can_move_replica(cluster: &Cluster, id: VolumeId, source: DiskId, target: DiskId) -> bool {

@@ -268,6 +268,11 @@ impl Fleet {
                 is_removable: is_erasable,
                 statistics: ReplicaStatistics {
                     used_bytes: data_bytes.copied().unwrap_or(0),
+                    shared_bytes: self
+                        .shared_bytes
+                        .get(&(volume.spec.id, disk))
+                        .copied()
+                        .unwrap_or(0),
                     ..Default::default()
                 },
             }

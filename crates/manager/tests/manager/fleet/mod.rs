@@ -49,6 +49,8 @@ pub struct Fleet {
     pub are_reverts_refused: bool,
     /// The usage that each member of a volume reports.
     pub data_bytes: BTreeMap<VolumeId, u64>,
+    /// The part of that which each store shares with others.
+    pub shared_bytes: BTreeMap<(VolumeId, DiskId), u64>,
     /// The fence that the stores of each disk report.
     pub fences: BTreeMap<DiskId, Epoch>,
     /// What each store holds.
@@ -94,6 +96,7 @@ impl Fleet {
             are_intents_stalled: false,
             are_reverts_refused: false,
             data_bytes: BTreeMap::new(),
+            shared_bytes: BTreeMap::new(),
             fences: BTreeMap::new(),
             record_copies: BTreeMap::new(),
         };
