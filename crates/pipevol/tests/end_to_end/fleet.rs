@@ -39,9 +39,18 @@ fn node_with_the_last_healthy_replica_cannot_be_removed_or_drained() {
     let volume = cluster.create_volume();
     cluster.kill_nodes(&REPLICAS[..2]).unwrap();
     volume.start_load().stop_without_errors();
-    for arguments in ["node remove replica-3 --yes", "node drain replica-3 --no-wait"] {
+    let assert_refused = |arguments| {
         cluster.build_command(arguments).expect_failure("last healthy replica of volume db");
+    };
+    assert_refused("node remove replica-3 --yes");
+    // A node that is killed between two polls counts as a target until its heartbeats time out.
+    for node in &REPLICAS[..2] {
+        wait_until(
+            || cluster.build_command(&format!("node show {node}")).expect_json(),
+            |info| info["state"] == "down",
+        );
     }
+    assert_refused("node drain replica-3 --no-wait");
     cluster.start_stopped_nodes();
     volume.assert_converged();
     cluster.build_command("node drain replica-3").expect_failure("is blocked");
