@@ -33,7 +33,8 @@ an operator who is always asked stops checking.
 `replica_node_that_lost_metadata_lacks_reveals_the_earlier_host_at_any_time` fails without the exception, and `restart_within_one_boot_needs_no_confirmation` shows that nothing else is refused.
 `salvage_returns_to_a_replica_that_a_recovery_after_a_reboot_has_given_up` runs the refusal and the confirmation on real processes.
 
-**Cost.** Node records, permission files and reports gain optional fields. A reboot of a controller host sends new assignments to every replica node twice. If the metadata is older than a controller host's
+**Cost.** Node records, permission files and reports gain optional fields. The first version sent new assignments to every replica node at each change, which was 40 times in 10 s when 40 controller hosts
+rebooted in turn. Each lists every controller node, so changes now share one announcement in 5 s. If the metadata is older than a controller host's
 reboot, a recovery that gives up a member needs `node confirm-host`, even if the earlier host was fenced long ago.
 
 A replacement of which no reporting replica node has heard is [undetectable](lossy-recovery-old-controller.md#what-remains) if the earlier host registers again, like the join of an unknown node.

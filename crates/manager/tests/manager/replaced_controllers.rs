@@ -285,3 +285,28 @@ fn earlier_host_in_a_backup_blocks_no_detach_of_a_volume_that_serves_elsewhere()
     fleet.recover_metadata();
     fleet.change_volume("db", VolumeAction::Detach).unwrap();
 }
+
+/// Each of these assignments lists every controller node, and so does the report that follows it.
+#[test]
+fn reboots_of_many_controller_hosts_share_a_few_assignments() {
+    let mut fleet = Fleet::new(40, 1, 1);
+    let mut versions = Vec::new();
+    for lock_id in [1, 2] {
+        versions.clear();
+        for index in 0..40 {
+            let name = format!("c{index}");
+            fleet.get_node_mut(&name).registration.lock_id = Some(lock_id);
+            fleet.start_node(&name);
+            fleet.run_step();
+            versions.push(fleet.nodes["r0"].assignments.version);
+        }
+        fleet.run_seconds(10);
+    }
+    versions.dedup();
+    assert!(versions.len() <= 4, "{} assignments in 10 s", versions.len());
+    let hosts = &fleet.nodes["r0"].assignments.permissions.controller_hosts;
+    assert!(
+        hosts.values().all(|host| host.generation == 3 && host.fingerprint.is_some()),
+        "{hosts:?}"
+    );
+}

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv4Addr, SocketAddr};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use pipevol_api::{ControllerHost, FaultSettings, NodeIdentity, NodeRole, Registration};
 use pipevol_protocol::{Checksum, VolumeId};
@@ -21,6 +21,10 @@ use crate::rules::validation::MAX_COUNTER;
 use crate::rules::volumes::{self, Volumes};
 use crate::rules::warm_up::WarmUp;
 use crate::rules::write_queue::WriteQueue;
+
+/// An announcement sends every controller node's host to every replica node, so the changes of a site's
+/// reboot share one. A replica node that lags has the earlier host, which differs from the new one too.
+const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(5);
 
 impl NodeRecord {
     pub(super) fn get_host(&self) -> ControllerHost {
@@ -108,6 +112,15 @@ impl Nodes {
                 record.has_untracked_host |= reported.fingerprint != recorded.fingerprint;
                 record.host_generation = reported.generation + 1;
             });
+        }
+    }
+
+    fn announce_hosts_if_due(&mut self, now: Instant) {
+        if self.hosts_announced_at.is_none_or(|time| now - time >= ANNOUNCEMENT_INTERVAL)
+            && std::mem::take(&mut self.has_unannounced_hosts)
+        {
+            self.hosts_announced_at = Some(now);
+            self.announce_controllers();
         }
     }
 
@@ -322,7 +335,7 @@ pub(super) fn confirm_fenced_host(cluster: &mut Cluster, name: &str) {
 }
 
 /// A volume may have moved since its host was tracked, and its new node's reports do not end that.
-pub(super) fn sweep_hosts(cluster: &mut Cluster) {
+pub(super) fn sweep_hosts(cluster: &mut Cluster, now: Instant) {
     let replaced =
         cluster.nodes.iter_controllers().filter(|record| !record.unfenced_volumes.is_empty());
     for name in Vec::from_iter(replaced.map(|record| record.name.clone())) {
@@ -333,6 +346,7 @@ pub(super) fn sweep_hosts(cluster: &mut Cluster) {
         &cluster.recovery,
         &mut cluster.write_queue,
     );
+    cluster.nodes.announce_hosts_if_due(now);
 }
 
 /// An operator declares that no earlier host of controller node `name` runs.

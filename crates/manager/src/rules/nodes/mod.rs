@@ -53,6 +53,9 @@ pub struct Nodes {
     standby_addresses: BTreeMap<String, SocketAddr>,
     /// The nodes whose assignments have changed since they were last sent.
     changed_nodes: BTreeSet<String>,
+    /// Some controller node's host has changed since `hosts_announced_at`.
+    has_unannounced_hosts: bool,
+    hosts_announced_at: Option<Instant>,
 }
 
 impl Deref for Nodes {
@@ -71,6 +74,8 @@ impl Nodes {
             leader_name,
             standby_addresses: BTreeMap::new(),
             changed_nodes: BTreeSet::new(),
+            has_unannounced_hosts: false,
+            hosts_announced_at: None,
         }
     }
 
@@ -127,9 +132,7 @@ impl Nodes {
         if record.get_host().fingerprint != previous_host.fingerprint {
             record.host_generation += 1;
         }
-        if record.get_host() != previous_host {
-            self.announce_controllers();
-        }
+        self.has_unannounced_hosts |= record.get_host() != previous_host;
         write_queue.put_record(&self.by_name[name].record);
         self.index_node(name);
     }

@@ -233,7 +233,7 @@ pub fn expire_sessions(cluster: &mut Cluster, now: Instant, delay: Duration) {
         cluster.write_queue.start_group();
         volumes::relocate_detached_volume(cluster, now, id);
     }
-    sweep_hosts(cluster);
+    sweep_hosts(cluster, now);
 }
 
 /// Forgets everything that the node has reported.
