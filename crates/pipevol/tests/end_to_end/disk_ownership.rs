@@ -82,6 +82,7 @@ fn copy_of_a_disk_stays_unused_with_empty_metadata() {
 fn restore_keeps_a_disk_in_service_that_has_moved_since_the_backup() {
     let (_witnesses, cluster) = start_cluster();
     let volume = create_duplicate(&cluster);
+    cluster.wait_until_down("replica-1");
     cluster.run_command("node remove replica-1 --yes");
     write_pattern(&volume.uri, 0..MIB, Pattern(2));
     cluster.wipe_node("manager-1");

@@ -43,13 +43,7 @@ fn node_with_the_last_healthy_replica_cannot_be_removed_or_drained() {
         cluster.build_command(arguments).expect_failure("last healthy replica of volume db");
     };
     assert_refused("node remove replica-3 --yes");
-    // A node that is killed between two polls counts as a target until its heartbeats time out.
-    for node in &REPLICAS[..2] {
-        wait_until(
-            || cluster.build_command(&format!("node show {node}")).expect_json(),
-            |info| info["state"] == "down",
-        );
-    }
+    REPLICAS[..2].iter().for_each(|node| cluster.wait_until_down(node));
     assert_refused("node drain replica-3 --no-wait");
     cluster.start_stopped_nodes();
     volume.assert_converged();

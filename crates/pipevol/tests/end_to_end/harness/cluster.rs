@@ -7,7 +7,7 @@ use std::process::Command;
 
 use pipevol::block_on;
 use pipevol::cluster::{ClusterOptions, LocalCluster, TemporaryCluster};
-use pipevol_api::{Client, ClientConfig, EventKind, EventQuery, load_config};
+use pipevol_api::{Client, ClientConfig, EventKind, EventQuery, NodeState, load_config};
 use pipevol_protocol::VolumeEventKind;
 use tempfile::TempDir;
 
@@ -96,6 +96,14 @@ impl TestCluster {
     /// Every replica node must be stopped.
     pub fn delete_witnesses(&self) {
         fs::remove_dir_all(self.witness_directory.path().join("root")).unwrap();
+    }
+
+    /// If a node ends between two polls for assignments, the manager notices only once its heartbeats time out.
+    pub fn wait_until_down(&self, node: &str) {
+        wait_until(
+            || block_on(self.client.get_node(node)).unwrap().state,
+            |state| *state == NodeState::Down,
+        );
     }
 
     /// Kills `node` and deletes its data directory.
