@@ -3,6 +3,7 @@
 mod agent;
 mod authority;
 mod backoff;
+mod backup;
 mod client;
 mod cluster;
 mod config;
@@ -25,6 +26,7 @@ mod volume;
 
 pub use agent::*;
 pub use authority::*;
+pub use backup::*;
 pub use client::*;
 pub use cluster::*;
 pub use config::*;
@@ -41,7 +43,9 @@ pub use permissions::{ControllerHost, Permissions, Revocation, Revocations};
 pub use record_key::RecordKey;
 pub use recovery::*;
 pub use statistics::*;
-pub use tls::{SubjectFilter, TlsCredential, allow_role, load_client_tls_config};
+pub use tls::{
+    SubjectFilter, TlsCredential, allow_role, install_tls_provider, load_client_tls_config,
+};
 pub use transport::{
     MAX_SERVER_WAIT, REQUEST_ID_HEADER, build_http_client, describe_root_cause, parse_server_urls,
 };

@@ -40,6 +40,12 @@ fn build_ring_provider() -> CryptoProvider {
     rustls::crypto::ring::default_provider()
 }
 
+/// Lets libraries that build their own TLS configuration use the same provider, with all of its cipher suites.
+pub fn install_tls_provider() {
+    // This fails only if the provider is already installed.
+    let _ = build_ring_provider().install_default();
+}
+
 /// A certificate, its key and the CA's certificate. A renewal applies to the next handshake of
 /// every clone and of every configuration built from one.
 #[derive(Clone, Debug)]

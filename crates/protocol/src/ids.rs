@@ -94,6 +94,8 @@ define_random_id! {
     /// Stands for the contents of one snapshot. Unlike a [`SnapshotId`], it never stands for others, even after a
     /// salvage or a restore of the metadata.
     SnapshotIdentity;
+    /// Its high half is the same for all backups of one volume.
+    BackupId;
 }
 
 define_counter! {
