@@ -83,3 +83,14 @@ download_packages() {
     apt-get "${options[@]}" update || echo "warning: continuing with incomplete package lists"
     apt-get "${options[@]}" install --download-only --no-install-recommends "$@"
 }
+
+# Debian has no package of MinIO, the S3 server of the backup tests, and conda-forge has one.
+unpack_minio() {
+    command -v minio >/dev/null && return
+    if micromamba create --yes --quiet --prefix "$tools_directory/minio" --channel conda-forge minio-server; then
+        mkdir -p "$tools_directory/bin"
+        ln -sf ../minio/bin/minio "$tools_directory/bin/minio"
+    else
+        echo "warning: two backup tests will fail; put minio on PATH, or micromamba to install it"
+    fi
+} >&2

@@ -1,5 +1,7 @@
 //! The administrator's client.
 
+mod backups;
+
 use std::path::Path;
 use std::time::{Duration, Instant};
 

@@ -249,6 +249,9 @@ pub enum EventKind {
     /// The metadata was restored, or a node has reported what it lacks.
     RecoveryStarted,
     RecoveryCompleted,
+    /// A backup or a restore has ended.
+    BackupJobCompleted,
+    BackupJobFailed,
     #[serde(untagged)]
     Volume(VolumeEventKind),
 }
@@ -269,6 +272,8 @@ impl EventKind {
             Self::PlacementRefused,
             Self::RecoveryStarted,
             Self::RecoveryCompleted,
+            Self::BackupJobCompleted,
+            Self::BackupJobFailed,
         ];
         kinds.into_iter().chain(VolumeEventKind::ALL.iter().copied().map(Self::Volume))
     }

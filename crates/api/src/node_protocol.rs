@@ -104,6 +104,9 @@ pub struct NodeReport {
     pub is_inspecting_stores: bool,
     /// Controller nodes only.
     pub volumes: BTreeMap<VolumeId, VolumeReport>,
+    /// Controller nodes only. Each job in its assignments.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub backup_jobs: BTreeMap<pipevol_protocol::JobId, crate::JobStatus>,
     /// Controller nodes only. It can neither replace nor delete the file of its earlier exports.
     pub has_outdated_cache: bool,
     /// Empty while the node is idle.
@@ -308,6 +311,9 @@ pub struct VolumeAssignment {
     /// The snapshots that are older than an exported one, which offers a dirty bitmap for each.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub base_snapshots: Vec<(SnapshotId, String)>,
+    /// They hold credentials, so a node does not store them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub backup_jobs: Vec<crate::JobOrder>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

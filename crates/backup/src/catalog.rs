@@ -17,7 +17,7 @@ use crate::{
     BLOCK_BYTES, BackupError, CONCURRENT_REQUEST_COUNT, Repository, Result, TransferTotals,
 };
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SnapshotDescription {
     pub volume_id: VolumeId,
     pub volume: String,

@@ -19,7 +19,7 @@ use crate::error::{allow_damage, allow_missing};
 use crate::keys::{CatalogKind, ChainId, DataKind, DataName};
 use crate::pack::PackBuilder;
 use crate::runtime::spawn_subtask;
-use crate::{CONCURRENT_PACK_COUNT, CONCURRENT_REQUEST_COUNT, Repository, Result};
+use crate::{BackupError, CONCURRENT_PACK_COUNT, CONCURRENT_REQUEST_COUNT, Repository, Result};
 
 /// These bound the memory: the roots' tables are read once for each batch of regions, and their indexes
 /// once for each batch of a region's packs.
@@ -99,10 +99,12 @@ impl Repository {
         let version = self.read_version(chain).await?;
         let catalog = self.list_catalog(&chain.get_catalog_prefix()).await?;
         let is_complete = |id| catalog.get(&id).is_some_and(|entry| entry.has_manifest);
+        // A manifest without a record may be from a paused worker, with another table than its successors used.
+        let is_base = |id| is_complete(id) && catalog[&id].has_record;
         let select_root = |id| async move {
             let manifest = allow_damage(self.read_manifest(id).await)?;
             let base = manifest.and_then(|Manifest { record, .. }| record.base);
-            Result::Ok((!base.is_some_and(|(base, _)| is_complete(base))).then_some(id))
+            Result::Ok((!base.is_some_and(|(base, _)| is_base(base))).then_some(id))
         };
         let complete = Vec::from_iter(catalog.keys().copied().filter(|id| is_complete(*id)));
         let roots = stream::iter(complete).map(select_root).buffered(CONCURRENT_REQUEST_COUNT);
@@ -125,7 +127,15 @@ impl Repository {
         regions: &[usize],
     ) -> Result<Vec<BTreeSet<DataName>>> {
         let mut indexes = vec![BTreeSet::new(); regions.len()];
-        let tables = stream::iter(view.roots.clone()).map(|id| self.read_table(id));
+        let load_table = |id| async move {
+            let (table, key) = (self.read_table(id).await?, CatalogKind::Record.get_key(id));
+            // A paused worker can create another table once the backup is retired.
+            match view.catalog[&id].has_record && !self.has_object(&key).await? {
+                true => Err(BackupError::MissingObject(key.to_string())),
+                false => Ok(table),
+            }
+        };
+        let tables = stream::iter(view.roots.clone()).map(load_table);
         let mut tables = tables.buffer_unordered(CONCURRENT_REQUEST_COUNT);
         while let Some(table) = tables.try_next().await? {
             for (names, region) in indexes.iter_mut().zip(regions) {

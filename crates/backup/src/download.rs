@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
-use pipevol_protocol::BackupId;
+use pipevol_protocol::{BackupId, MAX_TRANSFER_BLOCKS};
 use tokio::time::Instant;
 
 use crate::catalog::RegionTable;
@@ -63,7 +63,11 @@ impl Repository {
                 let (repository, client, progress) =
                     (self.clone(), client.clone(), progress.clone());
                 spawn_subtask(async move {
-                    write_ranges(&*client, repository.read_ranges(&read).await?).await?;
+                    write_ranges(
+                        &*client,
+                        repository.read_ranges(&read, client.get_transfer_block_count()).await?,
+                    )
+                    .await?;
                     progress.written_bytes.fetch_add(read.count_bytes(), Relaxed);
                     Result::Ok(read.region_offset)
                 })
@@ -101,7 +105,10 @@ impl Repository {
                     let repository = self.clone();
                     spawn_subtask(async move {
                         let read = read?;
-                        repository.read_ranges(&read).await.map(|_| read.count_bytes())
+                        repository
+                            .read_ranges(&read, MAX_TRANSFER_BLOCKS)
+                            .await
+                            .map(|_| read.count_bytes())
                     })
                 };
                 let reads = self.list_pack_reads(id, table, 0);
@@ -158,7 +165,11 @@ impl Repository {
     }
 
     /// Returns the offset in the volume and the data of each run.
-    async fn read_ranges(&self, read: &PackRead) -> Result<Vec<(u64, Bytes)>> {
+    async fn read_ranges(
+        &self,
+        read: &PackRead,
+        transfer_block_count: u64,
+    ) -> Result<Vec<(u64, Bytes)>> {
         let pack = self.read_pack(&read.key).await?;
         let get_range = |(block, count)| {
             let offset = read.region_offset + u64::from(block) * BLOCK_BYTES;
@@ -170,7 +181,7 @@ impl Repository {
             })?;
             Ok((offset, data))
         };
-        split_into_runs(&read.blocks).into_iter().map(get_range).collect()
+        split_into_runs(&read.blocks, transfer_block_count).into_iter().map(get_range).collect()
     }
 }
 

@@ -4,8 +4,8 @@
 //! each block. A backup's *table* names one index for each region, and shares the unchanged ones with its base.
 //! An index has no offsets, so a pack can be replaced by a subset of its blocks while others read it.
 //!
-//! The object store needs no conditional writes. It must replace an object atomically, and reads and listings
-//! must reflect every completed write.
+//! The object store must replace an object atomically, and create one only if it is absent on request. Reads and
+//! listings must reflect every completed write.
 //!
 //! Transfers compress and encrypt on the runtime that polls them, so run them with [`spawn_transfer`].
 

@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 
 use futures_util::{StreamExt, TryStreamExt};
 use object_store::path::Path;
-use object_store::{ListResult, ObjectStore, ObjectStoreExt};
+use object_store::{ListResult, ObjectStore, ObjectStoreExt, PutMode};
 use pipevol_api::{Secret, TargetSpec};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -63,10 +63,19 @@ impl Repository {
     pub async fn initialize(spec: &TargetSpec) -> Result<Self> {
         target::create_directory(spec)?;
         let mut repository = Self::connect(spec)?;
-        if allow_missing(repository.load_layout().await)?.is_none() {
-            repository.write_json(&get_layout_key(), &repository.layout).await?;
+        let key = get_layout_key();
+        // This also tests the credentials of an existing target for writes, and the server for conditions.
+        for _ in 0..2 {
+            allow_missing(repository.load_layout().await)?;
+            let payload = serde_json::to_vec(&repository.layout).expect("it has only numbers");
+            if !repository.create_object(&key, payload).await? {
+                return repository.load_layout().await.map(|()| repository);
+            }
         }
-        Ok(repository)
+        Err(BackupError::InvalidTarget(format!(
+            "the server of {} ignores `If-None-Match` in a write, so it cannot keep a backup safe from a paused node",
+            spec.url
+        )))
     }
 
     /// Opens an initialized target. An unmounted file system therefore receives no backup.
@@ -123,6 +132,16 @@ impl Repository {
         let result = self.store.put(key, object.into()).await;
         result.map_err(|error| self.describe_failure("write", key, error))?;
         Ok(object_bytes)
+    }
+
+    /// Returns false, and changes nothing, if the object exists.
+    pub(crate) async fn create_object(&self, key: &Path, payload: Vec<u8>) -> Result<bool> {
+        let object = envelope::seal_object(self.encryption.as_deref(), key, &payload);
+        match self.store.put_opts(key, object.into(), PutMode::Create.into()).await {
+            Ok(_) => Ok(true),
+            Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
+            Err(error) => Err(self.describe_failure("write", key, error)),
+        }
     }
 
     pub(crate) async fn read_object(&self, key: &Path) -> Result<Vec<u8>> {

@@ -151,7 +151,12 @@ impl<C: VolumeClient> Upload<C> {
         Checkpoint { table, totals }: Checkpoint,
     ) -> Result<TransferTotals> {
         let Self { repository, record: BackupRecord { id, source, .. }, .. } = self;
-        repository.write_postcard(&CatalogKind::Table.get_key(*id), &table).await?;
+        // Another worker's table may use other objects. Once that has a manifest, only those are kept.
+        let payload = postcard::to_stdvec(&table).expect("every length is known");
+        if !repository.create_object(&CatalogKind::Table.get_key(*id), payload).await? {
+            // S3 also reports a concurrent write, which may yet fail, as a conflict.
+            repository.read_table(*id).await?;
+        }
         repository.require_undeleted(*id).await?;
         repository.write_json(&self.get_chain().get_snapshot_key(source.identity), id).await?;
         let manifest = Manifest { record: self.record.clone(), totals };

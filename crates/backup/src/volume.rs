@@ -20,6 +20,11 @@ pub trait VolumeClient: Send + Sync + 'static {
         &self,
         operation: Operation,
     ) -> impl Future<Output = OperationResult> + Send;
+
+    /// The length that reads and writes should have at present.
+    fn get_transfer_block_count(&self) -> u64 {
+        MAX_TRANSFER_BLOCKS
+    }
 }
 
 async fn execute_at(
@@ -75,10 +80,11 @@ pub async fn list_allocated(
 }
 
 /// Splits ascending blocks into runs that one request can carry. Returns the first block and the length of each.
-pub fn split_into_runs(blocks: &[u32]) -> Vec<(u32, usize)> {
-    let is_continued = |block: &u32, next: &u32| {
-        *next == block + 1 && !u64::from(*next).is_multiple_of(MAX_TRANSFER_BLOCKS)
-    };
+pub fn split_into_runs(blocks: &[u32], transfer_block_count: u64) -> Vec<(u32, usize)> {
+    // A power of two keeps each run within one stripe.
+    let alignment = 1 << transfer_block_count.clamp(1, MAX_TRANSFER_BLOCKS).ilog2();
+    let is_continued =
+        |block: &u32, next: &u32| *next == block + 1 && !next.is_multiple_of(alignment);
     blocks.chunk_by(is_continued).map(|run| (run[0], run.len())).collect()
 }
 
@@ -96,7 +102,9 @@ pub fn read_blocks(
             output => unreachable!("a read returned {output:?}"),
         }
     };
-    stream::iter(split_into_runs(blocks)).map(read_run).buffered(CONCURRENT_OPERATION_COUNT)
+    stream::iter(split_into_runs(blocks, client.get_transfer_block_count()))
+        .map(read_run)
+        .buffered(CONCURRENT_OPERATION_COUNT)
 }
 
 /// Each element of `writes` is an offset and its data.

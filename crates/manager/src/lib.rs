@@ -80,6 +80,7 @@ pub async fn run_manager(config: ManagerConfig, shutdown: impl Future) -> Result
         agent: candidate.subscribe_agent(),
         open_requests: open_requests.clone(),
         node_refused_at,
+        long_requests: server::LongRequests::default(),
     };
     // On a task of its own, a burst of connections cannot delay the renewal of the lease.
     let mut server_task = JoinSet::new();

@@ -96,6 +96,8 @@ define_random_id! {
     SnapshotIdentity;
     /// Its high half is the same for all backups of one volume.
     BackupId;
+    /// Names a running backup, whose id it equals, or a running restore.
+    JobId;
 }
 
 define_counter! {

@@ -37,6 +37,7 @@ fn build_assignment(version: u64) -> VolumeAssignment {
         exports,
         queries,
         base_snapshots: Vec::new(),
+        backup_jobs: Vec::new(),
     }
 }
 

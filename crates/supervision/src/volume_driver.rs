@@ -80,6 +80,7 @@ impl VolumeDriver {
             None => {
                 self.is_stopping = true;
                 self.assignment.exports.clear();
+                self.assignment.backup_jobs.clear();
             }
         }
         self.has_pending_update = true;

@@ -113,14 +113,13 @@ impl ObjectStore for FaultyStore {
         payload: PutPayload,
         options: PutOptions,
     ) -> Result<PutResult> {
-        assert_eq!(options.mode, PutMode::Overwrite, "some servers ignore conditions");
         let (store, path) = (self.clone(), key.clone());
         let request = async move {
             if let Some(stem) = path.as_ref().strip_suffix(".manifest") {
                 let record = store.objects.head(&format!("{stem}.record").into()).await;
                 store.get_behavior().has_late_manifest |= record.is_err();
             }
-            store.objects.put(&path, payload).await
+            store.objects.put_opts(&path, payload, options).await
         };
         self.run_request(("put", Some(key)), request).await
     }

@@ -1,4 +1,4 @@
-//! Tests on an object store in memory. `tests/targets.rs` uses a directory and a real S3 server.
+//! Tests on an object store in memory. The end-to-end tests use a directory and a real S3 server.
 
 mod bounds;
 mod damage;

@@ -134,3 +134,29 @@ fn long_chain_of_random_changes_bounds_both_the_uploads_and_the_restore() {
         assert!(ratio < 2.6, "the restore downloaded {ratio} times its data");
     });
 }
+
+#[test]
+fn paused_worker_does_not_replace_the_table_of_a_complete_backup() {
+    run_simulation(async {
+        let fixture = Fixture::new(0, None, TINY_LAYOUT, 32);
+        fixture.volume.write_blocks(0..32);
+        let (base, ..) = fixture.create_backup().await;
+        fixture.volume.write_blocks([5]);
+        let snapshot = fixture.volume.create_snapshot();
+        let record = fixture.start_backup(snapshot).await.unwrap();
+        fixture.store.get_behavior().latency = Duration::from_millis(1);
+        let mut paused = Box::pin(fixture.upload_backup(&record));
+        while fixture.store.get_behavior().request_counts["put index"] < 2 {
+            assert!(tokio::time::timeout(Duration::from_millis(1), &mut paused).await.is_err());
+        }
+        // The second worker reads everything, so the base's packs are released.
+        fixture.volume.delete_snapshot(fixture.volume.list_snapshots()[0]);
+        fixture.upload_backup(&record).await.unwrap();
+        fixture.delete_and_collect(base).await;
+        paused.await.unwrap();
+        assert_eq!(
+            fixture.restore_backup(record.id).await,
+            Ok(fixture.volume.get_contents(snapshot))
+        );
+    });
+}

@@ -3,6 +3,7 @@
 use pipevol_api::{ApiError, Assignments, AssignmentsVersion, NodeIdentity, VolumeAssignment};
 use pipevol_protocol::{IntentAction, ReplicaSpec, View, VolumeSpec};
 
+use super::backups::Backups;
 use super::cluster::Cluster;
 use super::queries::Queries;
 use super::records::VolumeRecord;
@@ -11,6 +12,7 @@ use super::{repair, tombstones};
 pub fn get_assignments(
     cluster: &Cluster,
     queries: &Queries,
+    backups: &Backups,
     identity: &NodeIdentity,
     known_version: AssignmentsVersion,
 ) -> Result<Option<Assignments>, ApiError> {
@@ -24,6 +26,7 @@ pub fn get_assignments(
     if version == known_version || !node.is_up() {
         return Ok(None);
     }
+    let mut backup_jobs = backups.list_orders(cluster, &identity.name);
     let records = node.volumes.iter().map(|id| &cluster.volumes[id].record);
     let volumes = records
         .filter(|record| record.clone_source.is_none() && !cluster.is_record_suspect(record.id))
@@ -35,6 +38,7 @@ pub fn get_assignments(
             exports: record.exports.iter().map(|export| export.spec.clone()).collect(),
             queries: queries.list_queries(&identity.name, record.id),
             base_snapshots: record.list_base_snapshots(),
+            backup_jobs: backup_jobs.remove(&record.id).unwrap_or_default(),
         });
     Ok(Some(Assignments {
         version,

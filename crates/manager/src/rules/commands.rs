@@ -227,6 +227,7 @@ impl Manager {
     }
 
     fn execute_operation(&mut self, now: Instant, operation: &Operation) -> Result<(), ApiError> {
+        self.backups.check_operation(&self.cluster, operation)?;
         match operation {
             Operation::CreateVolume { id, request } => {
                 volumes::create_volume(&mut self.cluster, now, *id, request)

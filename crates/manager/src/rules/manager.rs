@@ -12,6 +12,7 @@ use pipevol_api::{
 };
 use pipevol_protocol::{CommitOutcome, CommitRequest, VerifyReport};
 
+use super::backups::Backups;
 use super::cluster::Cluster;
 use super::commands::{Command, Operation};
 use super::descriptions::{self, Page};
@@ -39,6 +40,7 @@ use super::{
 pub struct Manager {
     pub(super) cluster: Cluster,
     queries: Queries,
+    pub(super) backups: Backups,
 }
 
 impl Manager {
@@ -48,7 +50,11 @@ impl Manager {
         records: &Records,
         now: Instant,
     ) -> Result<Self, DecodeError> {
-        let mut manager = Self { cluster: Cluster::new(options, now), queries: Queries::default() };
+        let mut manager = Self {
+            cluster: Cluster::new(options, now),
+            queries: Queries::default(),
+            backups: Backups::default(),
+        };
         let records = migrate_records(records, &mut manager.cluster.write_queue)?;
         for record in decode_records(&records)? {
             manager.cluster.write_queue.start_group();
@@ -87,6 +93,8 @@ impl Manager {
             Record::Recovery(record) => cluster.recovery.load_record(record),
             Record::Tombstone(record) => cluster.tombstones.load_record(record),
             Record::FeatureLevel(record) => cluster.feature_gate.load_record(record),
+            Record::BackupTarget(record) => self.backups.load_target(record),
+            Record::BackupJob(record) => self.backups.load_job(*record),
             Record::Event(event) => cluster.event_log.insert_event(event),
         }
     }
@@ -124,6 +132,7 @@ impl Manager {
             repair::sweep_tombstones(&mut self.cluster, now);
             repair::relieve_filling_disks(&mut self.cluster, now);
             repair::rebalance_replicas(&mut self.cluster, now);
+            self.backups.sweep_jobs(&mut self.cluster, now);
         }
     }
 
@@ -151,7 +160,13 @@ impl Manager {
         identity: &NodeIdentity,
         known_version: AssignmentsVersion,
     ) -> Result<Option<Assignments>, ApiError> {
-        assignments::get_assignments(&self.cluster, &self.queries, identity, known_version)
+        assignments::get_assignments(
+            &self.cluster,
+            &self.queries,
+            &self.backups,
+            identity,
+            known_version,
+        )
     }
 
     /// Call directly after [`Self::handle_command`] has accepted `command`.
@@ -269,9 +284,18 @@ impl Manager {
         &mut self,
         now: Instant,
         identity: &NodeIdentity,
-        heartbeat: Heartbeat,
+        mut heartbeat: Heartbeat,
     ) -> Result<(), ApiError> {
-        nodes::handle_heartbeat(&mut self.cluster, now, identity, heartbeat)
+        let job_reports =
+            heartbeat.report.as_mut().map(|report| std::mem::take(&mut report.backup_jobs));
+        nodes::handle_heartbeat(&mut self.cluster, now, identity, heartbeat)?;
+        self.backups.handle_reports(
+            &mut self.cluster,
+            now,
+            &identity.name,
+            job_reports.unwrap_or_default(),
+        );
+        Ok(())
     }
 
     /// The connection of the session's poll for assignments has closed. This detects a killed

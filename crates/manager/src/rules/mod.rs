@@ -14,9 +14,10 @@
 //! | `feature_gate` | The feature level, which holds back what an older node would drop or misread |
 //!
 //! These owners call each other, and are the fields of `Cluster`. A feature that builds on them, such as
-//! `queries`, is a field of [`Manager`] instead, so that no rule of theirs can depend on it.
+//! `queries` or `backups`, is a field of [`Manager`] instead, so that no rule of theirs can depend on it.
 
 mod assignments;
+mod backups;
 mod cluster;
 mod command_results;
 mod commands;
@@ -40,6 +41,7 @@ mod volumes;
 mod warm_up;
 mod write_queue;
 
+pub use self::backups::{BackupPlan, RequestOrigin};
 pub use self::commands::{
     Command, DiskAction, NodeAction, Operation, Outcome, SnapshotAction, VolumeAction,
 };

@@ -15,6 +15,7 @@ use pipevol_protocol::{
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::backups::{JobRecord, TargetRecord};
 use super::feature_gate::{FEATURE_LEVEL_KEY, FeatureLevelRecord};
 use super::migration::migrate_records;
 use super::volumes::ExportPortRecord;
@@ -489,6 +490,8 @@ pub(super) enum Record {
     Tombstone(TombstoneRecord),
     FeatureLevel(FeatureLevelRecord),
     Event(Event),
+    BackupTarget(TargetRecord),
+    BackupJob(Box<JobRecord>),
 }
 
 /// Decodes all records, and orders each after those that it refers to.
@@ -513,6 +516,8 @@ pub(super) fn decode_records(records: &Records) -> Result<Vec<Record>, DecodeErr
             | Record::ExportPort(_)
             | Record::Recovery(_)
             | Record::FeatureLevel(_)
+            | Record::BackupTarget(_)
+            | Record::BackupJob(_)
             | Record::Event(_) => true,
         };
         if !has_valid_references {
@@ -545,6 +550,8 @@ fn decode_record(records: &Records, key: &str) -> Result<Option<Record>, DecodeE
         Some("recoveries") => Record::Recovery(decode_value(records, key)?),
         Some("tombstones") => Record::Tombstone(decode_value(records, key)?),
         Some(FEATURE_LEVEL_KEY) => Record::FeatureLevel(decode_value(records, key)?),
+        Some("backup-targets") => Record::BackupTarget(decode_value(records, key)?),
+        Some("backup-jobs") => Record::BackupJob(decode_value(records, key)?),
         Some("events") => Record::Event(decode_value(records, key)?),
         _ => return Err(DecodeError { key: key.into(), reason: "unknown key prefix".into() }),
     }))

@@ -50,6 +50,7 @@ pub fn build_router() -> Router<Arc<Server>> {
     add_snapshot_routes(&mut router);
     add_node_routes(&mut router);
     add_disk_routes(&mut router);
+    super::backup_routes::add_backup_routes(&mut router);
     router.into_router()
 }
 

@@ -2,9 +2,11 @@
 
 mod admin_routes;
 mod agent_routes;
+mod backup_routes;
 mod commit_routes;
 mod connections;
 mod credential_routes;
+mod long_requests;
 mod metrics;
 mod openapi;
 mod request;
@@ -23,6 +25,7 @@ use tokio::sync::watch;
 
 pub use self::connections::bind_listener;
 pub use self::credential_routes::issue_node_certificate;
+pub use self::long_requests::LongRequests;
 use self::request::{ErrorResponse, Reply};
 use crate::store::MetadataStore;
 use crate::term::Term;
@@ -37,6 +40,7 @@ pub struct Server {
     pub open_requests: watch::Sender<()>,
     /// When a node's request was last refused because this manager does not lead.
     pub node_refused_at: watch::Sender<Option<Instant>>,
+    pub long_requests: LongRequests,
 }
 
 impl Server {

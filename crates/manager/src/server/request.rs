@@ -67,6 +67,9 @@ pub struct PathNames {
     pub volume: String,
     pub snapshot: String,
     pub node: String,
+    pub target: String,
+    /// Of a backup or a job.
+    pub id: String,
 }
 
 /// A request with the admin credential, or a GET request with the read-only credential.

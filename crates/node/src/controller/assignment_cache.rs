@@ -185,6 +185,7 @@ fn strip_replication_state(volume: &VolumeAssignment) -> VolumeAssignment {
         },
         membership: Membership::default(),
         queries: Vec::new(),
+        backup_jobs: Vec::new(),
         ..volume.clone()
     }
 }

@@ -180,13 +180,18 @@ impl DataPath {
         });
     }
 
-    /// The client is outside the volume's limits and counters.
-    pub fn connect_local_client(&mut self, view: View, size_bytes: u64) -> io::Result<LocalClient> {
+    /// The client is outside the volume's limits and counters. `export` matters only for the head.
+    pub fn connect_local_client(
+        &mut self,
+        view: View,
+        export: ExportId,
+        size_bytes: u64,
+    ) -> io::Result<LocalClient> {
         self.last_client = self.last_client.successor();
         let config = PipelineConfig {
             volume: self.volume,
             client: self.last_client,
-            export: ExportId::default(),
+            export,
             open_at: Instant::now(),
             view,
             snapshot_size_bytes: Some(size_bytes),
@@ -201,6 +206,7 @@ impl DataPath {
             client = Some(handle);
             Ok(task)
         })?;
+        self.shards.iter().for_each(|shard| shard.send(ShardInput::MeasureLinks(self.last_client)));
         Ok(client.expect("the task was built"))
     }
 

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use pipevol_api::{
     DiffRequest, EncodedDiffPage, MAX_DIFF_RANGE_COUNT, Query, QueryKind, QueryResult,
 };
-use pipevol_protocol::{ChangedRange, Operation, OperationError, Output, View};
+use pipevol_protocol::{ChangedRange, ExportId, Operation, OperationError, Output, View};
 use tokio::task::{AbortHandle, JoinSet};
 
 use super::data_path::DataPath;
@@ -41,7 +41,8 @@ impl DiffQueries {
             let QueryKind::Diff(request) = kind else { continue };
             self.queries.entry(id).or_insert_with(|| {
                 let view = View::Snapshot(request.snapshot);
-                let client = data_path.connect_local_client(view, request.size_bytes);
+                let client =
+                    data_path.connect_local_client(view, ExportId::default(), request.size_bytes);
                 let task = async move { (id, answer_query(client, request).await) };
                 QueryState::Running(self.tasks.spawn(task))
             });

@@ -8,6 +8,7 @@ use pipevol_protocol::{Operation, OperationError, OperationResult};
 use tokio::sync::mpsc::error::TryRecvError;
 use tokio::sync::{mpsc, oneshot};
 
+use super::connection_set::SocketState;
 use super::pipeline::{ClientInput, Pipeline};
 
 type ReplySender = oneshot::Sender<OperationResult>;
@@ -57,6 +58,14 @@ impl Task for LocalClientTask {
 
     fn run_turn(&mut self) -> Turn {
         let now = Instant::now();
+        if self.pipeline.needs_open_proof() {
+            self.pipeline.handle_socket_state(SocketState {
+                open_at: now,
+                input_ended_before: None,
+                has_hang_up: false,
+                is_displaced: false,
+            });
+        }
         self.advance_pipeline(now);
         while self.pipeline.has_capacity(0) {
             match self.requests.try_recv() {
@@ -71,7 +80,9 @@ impl Task for LocalClientTask {
         self.advance_pipeline(now);
         if self.requests.is_closed() {
             Turn::Exit
-        } else if self.pipeline.has_capacity(0) && !self.requests.is_empty() {
+        } else if self.pipeline.needs_open_proof()
+            || (self.pipeline.has_capacity(0) && !self.requests.is_empty())
+        {
             Turn::Yield
         } else {
             Turn::Wait(self.pipeline.poll_timeout())

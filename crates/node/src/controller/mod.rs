@@ -6,6 +6,8 @@
 //! that volume's [`export`]s and [`data_path`].
 
 mod assignment_cache;
+mod background_client;
+mod backup_jobs;
 mod batch_timer;
 mod circuit_breaker;
 mod client_memory;

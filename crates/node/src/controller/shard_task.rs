@@ -23,6 +23,8 @@ pub enum ShardInput {
     Command(ShardCommand),
     AddClient(ClientId, Mailbox<ClientInput>),
     RemoveClient(ClientId),
+    /// See [`ShardController::add_background_client`].
+    MeasureLinks(ClientId),
     /// A client's rate depends on the latency of its requests.
     AllowPolling(PollingScope),
     Exit,
@@ -87,6 +89,7 @@ impl Task for ShardTask {
                     });
                 }
             }
+            ShardInput::MeasureLinks(id) => self.controller.add_background_client(id),
             ShardInput::Exit => {
                 self.is_exiting = true;
                 // The last turn sends what the sockets accept.

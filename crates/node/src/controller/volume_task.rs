@@ -14,6 +14,7 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
 use super::NodeContext;
+use super::backup_jobs::BackupJobs;
 use super::data_path::{DataPath, DataPathEvent};
 use super::diff_queries::DiffQueries;
 use super::export::ExportSet;
@@ -42,6 +43,7 @@ pub struct VolumeTask {
     exports: ExportSet,
     data_path: DataPath,
     diffs: DiffQueries,
+    backup_jobs: BackupJobs,
     commits: JoinSet<Option<CommitOutcome>>,
     next_report_at: Option<Instant>,
     guards: Vec<Arc<VersionGuard>>,
@@ -69,6 +71,7 @@ impl VolumeTask {
             exports,
             data_path,
             diffs: DiffQueries::default(),
+            backup_jobs: BackupJobs::default(),
             commits: JoinSet::new(),
             next_report_at: None,
             guards: Vec::new(),
@@ -130,6 +133,7 @@ impl VolumeTask {
             match action {
                 DriverAction::RetainExports => {
                     self.data_path.authorization.set_replicas(&assignment.spec.replicas);
+                    self.backup_jobs.retain_jobs(&assignment.backup_jobs);
                     self.exports.retain_exports(&assignment.exports);
                     self.data_path.retain_clients(&assignment.exports);
                 }
@@ -137,6 +141,7 @@ impl VolumeTask {
                     self.data_path.configure_clients(assignment);
                     self.exports.open_exports(assignment);
                     self.diffs.apply_queries(&assignment.queries, &mut self.data_path);
+                    self.backup_jobs.start_jobs(&self.context, assignment, &mut self.data_path);
                 }
                 DriverAction::Command { shard, command } => {
                     self.data_path.send_command(shard, command)

@@ -1,5 +1,7 @@
 //! The command line. Each module defines the arguments of one command and runs it.
 
+mod backup;
+mod backup_target;
 mod bench;
 mod context;
 mod daemon;
@@ -63,6 +65,8 @@ enum Command {
     #[command(subcommand)]
     Snapshot(snapshot::Command),
     #[command(subcommand)]
+    Backup(backup::Command),
+    #[command(subcommand)]
     Node(node::Command),
     #[command(subcommand)]
     Disk(disk::Command),
@@ -104,6 +108,7 @@ pub fn run(Arguments { command, context }: Arguments) -> Result<()> {
         Command::Top(arguments) => context.run_with_client(top::run, arguments),
         Command::Volume(command) => context.run_with_client(volume::run, command),
         Command::Snapshot(command) => context.run_with_client(snapshot::run, command),
+        Command::Backup(command) => context.run_with_client(backup::run, command),
         Command::Node(node::Command::Join(arguments)) => setup::run_join(*arguments, &context),
         Command::Node(node::Command::Admin(command)) => context.run_with_client(node::run, command),
         Command::Disk(command) => context.run_with_client(disk::run, command),

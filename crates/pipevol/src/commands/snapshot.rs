@@ -14,7 +14,7 @@ use crate::terminal::{Confirmation, Table, format_optional, format_time, show_pr
 /// Create, compare, export, revert to and delete snapshots
 #[derive(clap::Subcommand)]
 #[command(after_help = "\
-Example, to back up a volume while it is in use:
+Example, to copy a volume while it is in use:
   pipevol snapshot create db@nightly
   nbdcopy \"$(pipevol snapshot attach db@nightly)\" db.img
   pipevol snapshot detach db@nightly")]

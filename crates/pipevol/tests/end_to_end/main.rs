@@ -4,6 +4,7 @@
 
 mod abandoned_writes;
 mod advice;
+mod backups;
 mod bench;
 mod clients;
 mod commands;

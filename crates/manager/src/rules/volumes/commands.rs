@@ -67,7 +67,28 @@ pub fn create_volume(
     Ok(())
 }
 
-pub(super) fn validate_new_volume(
+/// Detaches a volume that was filled under a temporary name, and gives it `name`.
+pub fn publish_volume(
+    cluster: &mut Cluster,
+    now: Instant,
+    id: VolumeId,
+    name: &str,
+) -> Result<(), ApiError> {
+    if cluster.volumes.volume_ids.contains_key(name) {
+        return Err(ErrorCode::AlreadyExists.with_message(format!("volume {name} already exists")));
+    }
+    detach_view(cluster, id, View::Head);
+    let temporary_name = cluster.volumes[&id].record.name.clone();
+    let creation_order = get_creation_order(&cluster.term, &cluster.write_queue);
+    reconfigure_volume(cluster, now, id, |record| {
+        (record.name, record.creation_order) = (name.into(), creation_order)
+    });
+    cluster.volumes.volume_ids.remove(&temporary_name);
+    cluster.volumes.volume_ids.insert(name.into(), id);
+    Ok(())
+}
+
+pub fn validate_new_volume(
     cluster: &Cluster,
     now: Instant,
     id: VolumeId,

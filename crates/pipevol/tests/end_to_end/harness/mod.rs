@@ -7,6 +7,7 @@ mod etcd;
 mod export;
 mod guest;
 mod release;
+mod s3;
 mod volume;
 
 use std::fmt::Debug;
@@ -19,6 +20,7 @@ pub use self::etcd::*;
 pub use self::export::*;
 pub use self::guest::*;
 pub use self::release::*;
+pub use self::s3::*;
 pub use self::volume::*;
 
 pub const EXECUTABLE: &str = env!("CARGO_BIN_EXE_pipevol");

@@ -1,0 +1,293 @@
+//! The routes for backup targets, backups and jobs. The manager accesses a target itself, except for the data of a job.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use axum::Json;
+use axum::response::IntoResponse;
+use pipevol_api::*;
+use pipevol_backup::{BackupError, BackupSummary, Repository};
+use pipevol_protocol::{BackupId, JobId, VolumeId};
+use serde::Serialize;
+use serde_json::{Value, json};
+use tokio::sync::Semaphore;
+
+use super::Server;
+use super::openapi::DocumentedRouter;
+use super::request::{ErrorResponse, Input, NoInput, Operator, PathNames, Reply};
+use crate::rules::{Manager, RequestOrigin};
+
+const MAX_PAGE_LENGTH: usize = 1000;
+/// Covers a takeover of the volume, and the warm-up of a new leader.
+const MAX_RULE_WAIT: Duration = Duration::from_secs(45);
+
+/// For verifications and collections, each of which holds up to about 200 MiB.
+static TRANSFER_PERMITS: Semaphore = Semaphore::const_new(2);
+
+pub fn add_backup_routes(router: &mut DocumentedRouter) {
+    let route =
+        |method: &str, suffix: &str| format!("{method} /v1/backup-targets/{{target}}{suffix}");
+    router.add_route::<AddTargetRequest, TargetInfo, _>(
+        "addBackupTarget",
+        "POST /v1/backup-targets",
+        async |operator, Input(request)| run_request(operator, request, add_target).await,
+    );
+    router.add_route::<NoInput, Vec<TargetInfo>, _>(
+        "listBackupTargets",
+        "GET /v1/backup-targets",
+        list_targets,
+    );
+    router.add_route::<NoInput, (), _>("removeBackupTarget", &route("DELETE", ""), remove_target);
+    router.add_route::<CreateBackupRequest, JobInfo, _>(
+        "startBackup",
+        &route("POST", "/backups"),
+        async |operator, Input(request)| run_request(operator, request, start_backup).await,
+    );
+    router.add_route::<PageQuery, Vec<BackupInfo>, _>(
+        "listBackups",
+        &route("GET", "/backups"),
+        list_backups,
+    );
+    router.add_route::<RestoreRequest, JobInfo, _>(
+        "startRestore",
+        &route("POST", "/backups/{id}/restore"),
+        async |operator, Input(request)| run_request(operator, request, start_restore).await,
+    );
+    router.add_route::<NoInput, BackupVerification, _>(
+        "verifyBackup",
+        &route("POST", "/backups/{id}/verify"),
+        async |operator, _: Input<NoInput>| run_request(operator, "verify", verify_backup).await,
+    );
+    router.add_route::<NoInput, BackupDeletion, _>(
+        "deleteBackup",
+        &route("DELETE", "/backups/{id}"),
+        async |operator, _: Input<NoInput>| run_request(operator, "delete", delete_backup).await,
+    );
+    router.add_route::<PageQuery, Vec<JobInfo>, _>(
+        "listBackupJobs",
+        "GET /v1/backup-jobs",
+        list_jobs,
+    );
+    router.add_route::<NoInput, JobInfo, _>("getBackupJob", "GET /v1/backup-jobs/{id}", get_job);
+    router.add_route::<NoInput, JobInfo, _>(
+        "cancelBackupJob",
+        "POST /v1/backup-jobs/{id}/cancel",
+        cancel_job,
+    );
+}
+
+/// What the work of a request uses.
+struct Call {
+    server: Arc<Server>,
+    origin: RequestOrigin,
+    names: PathNames,
+}
+
+impl Call {
+    async fn poll_rules<T>(
+        &self,
+        call: impl FnMut(&mut Manager, Instant) -> Result<T, ApiError>,
+    ) -> Result<T, ApiError> {
+        self.server.get_term()?.poll_rules(MAX_RULE_WAIT, call).await
+    }
+
+    async fn open_repository(&self) -> Result<Repository, ApiError> {
+        let spec = self.poll_rules(|rules, _| rules.get_target_spec(&self.names.target)).await?;
+        Repository::open(&spec).await.map_err(convert_error)
+    }
+}
+
+async fn run_request<I: Serialize, O: Serialize, F>(
+    operator: Operator,
+    input: I,
+    work: fn(Call, I) -> F,
+) -> Reply<Value>
+where
+    F: Future<Output = Result<O, ApiError>> + Send + 'static,
+{
+    // A standby must refuse the request before it touches a target.
+    operator.server.get_term()?;
+    let (server, names) = (operator.server.clone(), operator.names.clone());
+    let arguments = json!([names.target, names.id, input]);
+    let work = work(Call { server, origin: get_origin(&operator), names }, input);
+    Ok(Json(
+        operator
+            .server
+            .long_requests
+            .poll_result(operator.request_id.as_ref(), &arguments, work)
+            .await?,
+    ))
+}
+
+async fn add_target(call: Call, request: AddTargetRequest) -> Result<TargetInfo, ApiError> {
+    call.poll_rules(|rules, _| rules.validate_target(&request)).await?;
+    Repository::initialize(&request.target).await.map_err(convert_error)?;
+    call.poll_rules(|rules, now| rules.add_target(now, &call.origin, &request)).await
+}
+
+async fn list_targets(operator: Operator, _: Input<NoInput>) -> Reply<Vec<TargetInfo>> {
+    operator.poll_rules(|rules, _| Ok(rules.list_targets())).await
+}
+
+async fn remove_target(operator: Operator, _: Input<NoInput>) -> Reply<()> {
+    let origin = get_origin(&operator);
+    operator
+        .poll_rules(|rules, now| rules.remove_target(now, &origin, &operator.names.target))
+        .await
+}
+
+async fn start_backup(call: Call, request: CreateBackupRequest) -> Result<JobInfo, ApiError> {
+    let Call { origin, names, .. } = &call;
+    if let Some(job) = call
+        .poll_rules(|rules, _| rules.find_requested_job(origin, JobKind::Backup, &request.volume))
+        .await?
+    {
+        return Ok(job);
+    }
+    let plan = call.poll_rules(|rules, now| rules.plan_backup(now, &request)).await?;
+    let repository = call.open_repository().await?;
+    let record =
+        repository.start_backup(plan.source, &plan.candidates).await.map_err(convert_error)?;
+    let result =
+        call.poll_rules(|rules, now| rules.start_backup(now, origin, &names.target, &record)).await;
+    // After `Unavailable`, the job may have been stored.
+    if result.as_ref().is_err_and(|error| error.code != ErrorCode::Unavailable) {
+        repository.delete_backup(record.id).await.map_err(convert_error)?;
+    }
+    result
+}
+
+async fn start_restore(call: Call, request: RestoreRequest) -> Result<JobInfo, ApiError> {
+    let Call { origin, names, .. } = &call;
+    if let Some(job) = call
+        .poll_rules(|rules, _| rules.find_requested_job(origin, JobKind::Restore, &request.volume))
+        .await?
+    {
+        return Ok(job);
+    }
+    let backup =
+        call.open_repository().await?.get_backup(parse_id(names)?).await.map_err(convert_error)?;
+    let (record, volume_id) =
+        (backup.record.expect("a complete backup has a record"), VolumeId(rand::random()));
+    call.poll_rules(|rules, now| {
+        rules.start_restore(now, origin, (&names.target, &record), (volume_id, &request))
+    })
+    .await
+}
+
+async fn list_backups(
+    operator: Operator,
+    Input(query): Input<PageQuery>,
+) -> Result<impl IntoResponse, ErrorResponse> {
+    let limit = query.limit.unwrap_or(MAX_PAGE_LENGTH).clamp(1, MAX_PAGE_LENGTH);
+    let after = query
+        .after
+        .as_deref()
+        .map(str::parse::<BackupId>)
+        .transpose()
+        .map_err(create_invalid_error)?;
+    let list_page = |call: Call, (after, limit)| async move {
+        let summaries = call
+            .open_repository()
+            .await?
+            .list_backups(after, limit)
+            .await
+            .map_err(convert_error)?;
+        Ok(Vec::from_iter(summaries.into_iter().map(describe_backup)))
+    };
+    let page = run_request(operator, (after, limit), list_page).await?;
+    let next_after = page[limit - 1]["id"].as_str().map(|id| [(NEXT_PAGE_HEADER, id.to_owned())]);
+    Ok((next_after, page))
+}
+
+async fn verify_backup(call: Call, _: &str) -> Result<BackupVerification, ApiError> {
+    let (id, repository) = (parse_id(&call.names)?, call.open_repository().await?);
+    let _permit = TRANSFER_PERMITS.acquire().await;
+    let report = repository.verify_backup(id).await.map_err(convert_error)?;
+    Ok(BackupVerification {
+        verified_bytes: report.verified_bytes,
+        damaged_object_count: report.damaged_object_count,
+        errors: report.errors.iter().map(ToString::to_string).collect(),
+    })
+}
+
+async fn delete_backup(call: Call, _: &str) -> Result<BackupDeletion, ApiError> {
+    let (id, repository) = (parse_id(&call.names)?, call.open_repository().await?);
+    let absence = match repository.delete_backup(id).await {
+        Ok(()) => {
+            let message = format!("backup {id}: delete target={}", call.names.target);
+            let audit = |rules: &mut Manager, now| {
+                rules.record_audit_event(now, call.origin.actor.clone(), message.clone());
+                Ok(())
+            };
+            call.poll_rules(audit).await.map(|()| None)?
+        }
+        // An earlier deletion may have stopped before it released the space.
+        Err(error @ BackupError::AbsentBackup(_)) => Some(error),
+        Err(error) => return Err(convert_error(error)),
+    };
+    let _permit = TRANSFER_PERMITS.acquire().await;
+    let report = repository.collect_garbage(id).await.map_err(|error| {
+        ErrorCode::FailedPrecondition.with_message(format!(
+            "backup {id} is deleted, but not all of its space is released; repeat this command once this is fixed: {error}"
+        ))
+    })?;
+    match absence.filter(|_| report.released_bytes == 0) {
+        Some(error) => Err(convert_error(error)),
+        None => Ok(BackupDeletion { released_bytes: report.released_bytes }),
+    }
+}
+
+async fn list_jobs(
+    operator: Operator,
+    Input(query): Input<PageQuery>,
+) -> Result<impl IntoResponse, ErrorResponse> {
+    let Json(page) = operator.poll_rules(|rules, _| Ok(rules.list_jobs(&query))).await?;
+    Ok((page.next_after.map(|id| [(NEXT_PAGE_HEADER, id)]), Json(page.items)))
+}
+
+async fn get_job(operator: Operator, _: Input<NoInput>) -> Reply<JobInfo> {
+    let id = JobId(parse_id(&operator.names)?.0);
+    operator.poll_rules(|rules, _| rules.get_job(id)).await
+}
+
+async fn cancel_job(operator: Operator, _: Input<NoInput>) -> Reply<JobInfo> {
+    let (id, origin) = (JobId(parse_id(&operator.names)?.0), get_origin(&operator));
+    operator.poll_rules(|rules, now| rules.cancel_job(now, &origin, id)).await
+}
+
+fn get_origin(operator: &Operator) -> RequestOrigin {
+    RequestOrigin { actor: operator.actor.clone(), request_id: operator.request_id.clone() }
+}
+
+fn parse_id(names: &PathNames) -> Result<BackupId, ApiError> {
+    names.id.parse().map_err(create_invalid_error)
+}
+
+fn describe_backup(BackupSummary { id, state, record, totals }: BackupSummary) -> BackupInfo {
+    let source = record.map(|record| record.source).unwrap_or_default();
+    BackupInfo {
+        id,
+        volume: source.volume,
+        snapshot: source.snapshot,
+        state,
+        size_bytes: source.size_bytes,
+        created_at_ms: source.created_at_ms,
+        read_bytes: totals.read_bytes,
+        uploaded_bytes: totals.uploaded_bytes,
+    }
+}
+
+fn create_invalid_error(cause: impl ToString) -> ApiError {
+    ErrorCode::InvalidArgument.with_message(cause.to_string())
+}
+
+/// An outage of the target is not `Unavailable`, after which a client would try another manager.
+fn convert_error(error: BackupError) -> ApiError {
+    let code = match error {
+        BackupError::InvalidTarget(_) => ErrorCode::InvalidArgument,
+        BackupError::AbsentBackup(_) => ErrorCode::NotFound,
+        _ => ErrorCode::FailedPrecondition,
+    };
+    code.with_message(error.to_string())
+}
