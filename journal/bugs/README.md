@@ -7,6 +7,7 @@ Each report gives the symptom, the cause, the fix with its cost, and the test.
 All or part of each is a [known issue](../../docs/known-issues.md).
 
 - [A repeated revert that had succeeded answers that nothing was changed (open)](applied-revert-reports-refusal.md)
+- [After a recovery, a takeover marks an empty block of two intact members as lost](awaited-members-get-lost-mark.md)
 - [A cleanly stopped export failed when it moved](clean-stop-then-move-fails-export.md)
 - [A working member on a congested link is evicted in favour of one whose disk hangs: open](congested-member-evicted-for-hung-disk.md)
 - [A controller node accepted more volumes than it could serve](controller-overload.md)
