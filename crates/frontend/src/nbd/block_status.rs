@@ -11,26 +11,73 @@ pub(super) const BITMAP_CONTEXT_ID: u32 = 2;
 /// `MIN_EXTENT_SEARCH_BYTES`.
 const EXTENT_SEARCH_FACTOR: u64 = 64;
 const MIN_EXTENT_SEARCH_BYTES: u64 = 1 << 20;
+/// Bounds a connection's cache to 256 KiB for each context.
+const MAX_CACHED_EXTENT_COUNT: usize = 16_384;
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(super) struct StatusContexts {
     pub has_allocation: bool,
     /// The snapshot that the selected dirty bitmap compares with.
-    pub bitmap_base: Option<SnapshotId>,
+    bitmap_base: Option<SnapshotId>,
     /// The length of the first extent in the latest reply.
     previous_extent_bytes: u64,
+    /// Each context's latest answer to a request for one extent. It is empty without a bitmap, because
+    /// only a bitmap proves that the export is a snapshot, whose answers never change.
+    cache: Vec<CachedExtents>,
+    /// The export's size. The cache must not answer a request that ends above it.
+    size_bytes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+struct CachedExtents {
+    context_id: u32,
+    start: u64,
+    /// The end offset and the flags of each extent.
+    extents: Vec<(u64, u32)>,
+}
+
+impl CachedExtents {
+    fn new(context_id: u32, start: u64, descriptors: &[BlockDescriptor]) -> Self {
+        let extents = descriptors.iter().scan(start, |end, descriptor| {
+            *end += u64::from(descriptor.length.get());
+            Some((*end, descriptor.flags.get()))
+        });
+        Self { context_id, start, extents: extents.take(MAX_CACHED_EXTENT_COUNT).collect() }
+    }
+
+    fn encode_first_extent(&self, request: &RequestHeader) -> Option<Vec<u8>> {
+        let offset = request.offset.get();
+        let index = self.extents.partition_point(|&(end, _)| end <= offset);
+        let &(end, flags) = self.extents.get(index).filter(|_| offset >= self.start)?;
+        let length = (end - offset).min(request.length.get().into()) as u32;
+        let descriptor = BlockDescriptor { length: length.into(), flags: flags.into() };
+        Some(encode_payload(self.context_id, &[descriptor]))
+    }
 }
 
 impl StatusContexts {
-    pub fn is_empty(self) -> bool {
+    pub fn select_bitmap(&mut self, base: SnapshotId, size_bytes: u64) {
+        (self.bitmap_base, self.size_bytes) = (Some(base), size_bytes);
+    }
+
+    pub fn is_empty(&self) -> bool {
         !self.has_allocation && self.bitmap_base.is_none()
     }
 
-    pub fn build_operation(self, request: &RequestHeader) -> Operation {
+    /// Returns the payload of each context's chunk, if the cache answers `request`.
+    pub fn encode_cached_payloads(&self, request: &RequestHeader) -> Option<Vec<Vec<u8>>> {
+        let end = request.offset.get().checked_add(request.length.get().into())?;
+        if !is_single_extent(request) || self.cache.is_empty() || end > self.size_bytes {
+            return None;
+        }
+        self.cache.iter().map(|extents| extents.encode_first_extent(request)).collect()
+    }
+
+    pub fn build_operation(&self, request: &RequestHeader) -> Operation {
         let (offset, mut length) = (request.offset.get(), u64::from(request.length.get()));
         // QEMU maps a volume one extent at a time, and each request covers 2 GiB. The replicas would
-        // list thousands of extents for each, of which the reply can hold only the first.
-        if is_single_extent(request) {
+        // list thousands of extents for each, and without the cache only the first is used.
+        if is_single_extent(request) && self.bitmap_base.is_none() {
             let search_bytes =
                 self.previous_extent_bytes.next_power_of_two() * EXTENT_SEARCH_FACTOR;
             length = length.min(search_bytes.max(MIN_EXTENT_SEARCH_BYTES));
@@ -53,13 +100,23 @@ impl StatusContexts {
             }
             Output::Done | Output::Data(_) => unreachable!("the result is not a block status"),
         };
-        let encode_payload = |(context_id, descriptors): (u32, Vec<BlockDescriptor>)| {
+        if is_single_extent(request) && self.bitmap_base.is_some() {
+            let start = request.offset.get();
+            self.cache = Vec::from_iter(
+                lists.iter().map(|(id, descriptors)| CachedExtents::new(*id, start, descriptors)),
+            );
+        }
+        let encode_list = |(context_id, descriptors): (u32, Vec<BlockDescriptor>)| {
             self.previous_extent_bytes = descriptors[0].length.get().into();
             let count = if is_single_extent(request) { 1 } else { descriptors.len() };
-            [&context_id.to_be_bytes(), descriptors[..count].as_bytes()].concat()
+            encode_payload(context_id, &descriptors[..count])
         };
-        lists.into_iter().map(encode_payload).collect()
+        lists.into_iter().map(encode_list).collect()
     }
+}
+
+fn encode_payload(context_id: u32, descriptors: &[BlockDescriptor]) -> Vec<u8> {
+    [&context_id.to_be_bytes(), descriptors.as_bytes()].concat()
 }
 
 fn is_single_extent(request: &RequestHeader) -> bool {

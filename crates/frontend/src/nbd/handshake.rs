@@ -23,7 +23,7 @@ pub struct Export {
 }
 
 /// What the caller does after it has sent the output of a message.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum HandshakeStep {
     Continue,
     /// Run a TLS handshake, and continue within TLS.
@@ -166,7 +166,7 @@ impl Handshake {
         if self.client_flags.is_some_and(|flags| flags & FLAG_C_NO_ZEROES == 0) {
             output.extend_from_slice(&[0; EXPORT_NAME_PADDING_BYTES]);
         }
-        Ok(HandshakeStep::Transmit(self.transmission))
+        Ok(HandshakeStep::Transmit(self.transmission.clone()))
     }
 
     /// Appends every reply but the final one.
@@ -198,7 +198,7 @@ impl Handshake {
             OPT_INFO => self.describe_export(data, replies)?,
             OPT_GO => {
                 self.describe_export(data, replies)?;
-                return Ok(HandshakeStep::Transmit(self.transmission));
+                return Ok(HandshakeStep::Transmit(self.transmission.clone()));
             }
             OPT_STRUCTURED_REPLY => {
                 data.check_end()?;
@@ -284,7 +284,7 @@ impl Handshake {
             replies.append_context(ALLOCATION_CONTEXT_ID, BASE_ALLOCATION);
         }
         if let Some((name, base)) = bitmap {
-            self.transmission.contexts.bitmap_base = Some(*base);
+            self.transmission.contexts.select_bitmap(*base, self.export.size_bytes);
             replies.append_context(BITMAP_CONTEXT_ID, name);
         }
         Ok(())

@@ -31,7 +31,7 @@ pub struct ReplyContext(RequestHeader);
 
 /// The negotiated features of a connection. It keeps no state per request, so replies may be
 /// encoded in any order, and duplicate cookies affect only the client that sent them.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Transmission {
     pub(super) has_structured_replies: bool,
     pub(super) contexts: StatusContexts,
@@ -89,7 +89,13 @@ impl Transmission {
             CMD_WRITE => Operation::Write { offset, data: message, is_durable },
             // NO_HOLE has no effect: every write takes a new slot, so stored zeros reserve nothing.
             CMD_TRIM | CMD_WRITE_ZEROES => Operation::Zero { offset, length, is_durable },
-            CMD_BLOCK_STATUS => self.contexts.build_operation(&request),
+            CMD_BLOCK_STATUS => {
+                if let Some(payloads) = self.contexts.encode_cached_payloads(&request) {
+                    self.encode_status(&request, payloads, output);
+                    return ClientMessage::Answered;
+                }
+                self.contexts.build_operation(&request)
+            }
             command => unreachable!("validate_request accepted unknown command {command}"),
         };
         ClientMessage::Request(ReplyContext(request), operation)
@@ -97,7 +103,7 @@ impl Transmission {
 
     /// On failure, returns the NBD error value and its message.
     #[inline]
-    fn validate_request(self, request: &RequestHeader) -> Result<(), (u32, &'static str)> {
+    fn validate_request(&self, request: &RequestHeader) -> Result<(), (u32, &'static str)> {
         let command_flags = match request.command.get() {
             CMD_READ if u64::from(request.length.get()) > MAX_PAYLOAD_BYTES => {
                 let error = if self.has_structured_replies { EOVERFLOW } else { EINVAL };
@@ -164,7 +170,8 @@ impl Transmission {
                 buffers.into_iter().for_each(|buffer| output.append_buffer(buffer));
             }
             Ok(status @ (Output::Extents(_) | Output::Diff(_))) => {
-                self.encode_status(request, status, output)
+                let payloads = self.contexts.encode_payloads(request, status);
+                self.encode_status(request, payloads, output)
             }
             Err(error) => {
                 self.encode_error(request, map_error(request, error), &error.to_string(), output);
@@ -208,10 +215,9 @@ impl Transmission {
     fn encode_status(
         &mut self,
         request: &RequestHeader,
-        status: Output,
+        mut payloads: Vec<Vec<u8>>,
         output: &mut impl ReplyWriter,
     ) {
-        let mut payloads = self.contexts.encode_payloads(request, status);
         let last = payloads.pop().expect("a context is selected");
         // Only the export of a snapshot has two contexts. It takes no writes, and so sends no prefix.
         for payload in payloads {

@@ -78,3 +78,45 @@ fn reply_has_one_chunk_for_each_context_and_only_the_last_is_final() {
     }
     assert!(remainder.is_empty());
 }
+
+#[test]
+fn request_for_one_extent_is_answered_from_the_previous_listing_if_that_covers_it() {
+    let mut negotiation = start_negotiation();
+    request_contexts(&mut negotiation, OPT_SET_META_CONTEXT, &[BASE_ALLOCATION, TUESDAY]);
+    let mut transmission = negotiation.enter_transmission();
+    let start = EXPORT_BYTES - 1000;
+    let encode_request = |flags, offset: u64, length| {
+        let request = RequestHeader::new(CMD_BLOCK_STATUS, flags, 9, start + offset, length);
+        Bytes::copy_from_slice(request.as_bytes())
+    };
+    let mut output = ReplyBuffer::default();
+    let ClientMessage::Request(context, _) =
+        transmission.decode_message(encode_request(CMD_FLAG_REQ_ONE, 100, 50), &mut output)
+    else {
+        panic!("the request was not decoded into an operation");
+    };
+    let ranges = vec![ChangedRange { offset: start + 110, length: 10, is_zero: false }];
+    let allocation = Some(vec![Extent { length: 30, is_allocated: true }]);
+    let diff = Diff { ranges, end: start + 140, allocation };
+    transmission.encode_reply(&context, Ok(Output::Diff(diff.into())), &mut output);
+
+    for (flags, offset, length, expected) in [
+        (CMD_FLAG_REQ_ONE, 110, 50, Some([[1u32, 20, 0], [2, 10, 1]])),
+        (CMD_FLAG_REQ_ONE, 112, 3, Some([[1, 3, 0], [2, 3, 1]])),
+        (CMD_FLAG_REQ_ONE, 120, 50, Some([[1, 10, 0], [2, 20, 0]])),
+        (CMD_FLAG_REQ_ONE, 100, 50, Some([[1, 30, 0], [2, 10, 0]])),
+        (CMD_FLAG_REQ_ONE, 99, 50, None),
+        (CMD_FLAG_REQ_ONE, 130, 50, None),
+        (CMD_FLAG_REQ_ONE, 110, 891, None),
+        (0, 110, 50, None),
+    ] {
+        let mut output = ReplyBuffer::default();
+        let message =
+            transmission.decode_message(encode_request(flags, offset, length), &mut output);
+        assert_eq!(matches!(message, ClientMessage::Answered), expected.is_some(), "{offset}");
+        let payloads = output.0.chunks(size_of::<ChunkHeader>() + 12);
+        let payloads = payloads.map(|chunk| chunk[size_of::<ChunkHeader>()..].to_vec());
+        let expected = expected.into_iter().flatten().map(|row| row.map(u32::to_be_bytes).concat());
+        assert_eq!(Vec::from_iter(payloads), Vec::from_iter(expected), "{offset}");
+    }
+}
