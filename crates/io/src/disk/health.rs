@@ -15,7 +15,7 @@ use super::file::OpenFile;
 use super::queue::convert_error;
 use super::transfer::allocate_aligned;
 use super::{Disk, DiskTasks};
-use crate::{Mailbox, lock_mutex};
+use crate::lock_mutex;
 
 const PROBE_FILE_NAME: &str = "health-probe";
 /// A disk cannot read if this many different data blocks fail before as many succeed. A few bad sectors
@@ -38,11 +38,7 @@ impl Disk {
     /// Fails if the task of the journal or of the io_uring has ended, as it does after a panic. The stores'
     /// requests then fail until the disk is opened again.
     pub fn check_tasks(&self) -> io::Result<()> {
-        let has_ended = |DiskTasks { ring, journal, .. }: &DiskTasks| {
-            ring.as_ref().is_some_and(Mailbox::is_closed)
-                || journal.as_ref().is_some_and(Mailbox::is_closed)
-        };
-        if lock_mutex(&self.tasks).as_ref().is_some_and(has_ended) {
+        if lock_mutex(&self.tasks).as_ref().is_some_and(DiskTasks::has_ended_task) {
             return Err(io::Error::other("its I/O task has ended; restart the node"));
         }
         Ok(())

@@ -19,6 +19,7 @@ mod request_timer;
 mod ring;
 mod store_files;
 mod sync_proxy;
+mod tasks;
 mod transfer;
 mod workers;
 mod write_task;
@@ -39,16 +40,16 @@ use self::device_flush::DeviceFlush;
 use self::faults::FaultInjector;
 pub use self::faults::{DiskFaults, Stall};
 use self::file_cache::FileCache;
-use self::journal_task::{JournalMessage, JournalTask};
+use self::journal_task::JournalMessage;
 pub use self::probe::is_memory_file_system;
 pub use self::queue::DiskQueue;
 use self::queue::PendingRequest;
 pub use self::request_timer::DiskRecorders;
-use self::ring::{RingTask, RingTransfer};
 use self::store_files::{StoreFiles, list_store_directory};
 use self::sync_proxy::SyncProxy;
+use self::tasks::DiskTasks;
 use self::workers::Workers;
-use crate::event_loop::{Context, DedicatedLoop, Mailbox};
+use crate::event_loop::Context;
 use crate::lock_mutex;
 
 const JOURNAL_DIRECTORY_NAME: &str = "journal";
@@ -83,7 +84,7 @@ pub struct Disk {
     engine: DiskEngine,
     uses_direct_io: bool,
     sync_proxy: Option<SyncProxy>,
-    device_flush: Option<DeviceFlush>,
+    device_flush: Option<Arc<DeviceFlush>>,
     file_cache: FileCache,
     workers: Workers,
     fault_injector: Option<FaultInjector>,
@@ -92,16 +93,6 @@ pub struct Disk {
     journal: Mutex<Option<Journal<PendingRequest>>>,
     tasks: Mutex<Option<DiskTasks>>,
     has_recent_error: AtomicBool,
-}
-
-/// They start with the disk's first queue, and end with [`Disk::stop_tasks`] or the event loops.
-#[derive(Clone)]
-struct DiskTasks {
-    /// An io_uring submission can wait for a file system lock or run a device flush, so no store shares this loop.
-    event_loop: DedicatedLoop,
-    ring: Option<Mailbox<RingTransfer>>,
-    /// Absent in the journal's own queue.
-    journal: Option<Mailbox<JournalMessage>>,
 }
 
 impl Disk {
@@ -151,39 +142,14 @@ impl Disk {
         if let Some(tasks) = &*started {
             return Ok(tasks.clone());
         }
-        let event_loop = context.create_dedicated_loop()?;
-        let mut tasks = DiskTasks { event_loop: event_loop.clone(), ring: None, journal: None };
-        if self.engine == DiskEngine::IoUring {
-            let ring = event_loop.spawn_task(|context| RingTask::new(context, self));
-            tasks.ring = ring.inspect_err(|error| tracing::warn!(%error, "cannot create an io_uring, so this disk uses worker threads")).ok();
-        }
-        tasks.journal = Some(event_loop.spawn_task(|context| {
-            let queue = DiskQueue::for_files(
-                context,
-                StoreFiles::new(self.clone(), None),
-                tasks.clone(),
-                (),
-            );
-            Ok(JournalTask {
-                journal: lock_mutex(&self.journal).take().expect("the tasks start once"),
-                queue,
-                flush_tickets: Vec::new(),
-            })
-        })?);
-        Ok(started.insert(tasks).clone())
+        Ok(started.insert(DiskTasks::start(context, self)?).clone())
     }
 
     /// Ends the disk's own tasks, so that dropping it closes every file. Its queues must have ended, and
     /// it gets no new one.
     pub async fn stop_tasks(&self) {
         let Some(tasks) = lock_mutex(&self.tasks).clone() else { return };
-        tasks.event_loop.stop();
-        if let Some(journal) = tasks.journal {
-            journal.wait_closed().await;
-        }
-        if let Some(ring) = tasks.ring {
-            ring.wait_closed().await;
-        }
+        tasks.stop_loops().await;
     }
 
     pub fn set_max_open_files(&self, file_count: usize) {
@@ -198,11 +164,6 @@ impl Disk {
 
     pub fn uses_journal(&self) -> bool {
         self.uses_journal
-    }
-
-    /// Whether concurrent syncs share one flush of the device.
-    pub fn shares_device_flushes(&self) -> bool {
-        self.device_flush.is_some()
     }
 
     pub fn get_engine(&self) -> DiskEngine {

@@ -12,16 +12,17 @@ use pipevol_store::disk::{
 };
 use rustix::io::Errno;
 
-use super::device_flush::FlushTicket;
+use super::device_flush::{FlushHandle, FlushTicket};
 use super::faults::{ActiveFaults, FaultInjector};
 use super::file::OpenFile;
 use super::journal_task::JournalMessage;
 use super::request_timer::RequestTimer;
 use super::ring::RingTransfer;
 use super::store_files::StoreFiles;
+use super::tasks::DiskTasks;
 use super::transfer::Transfer;
 use super::write_task::WriteTaskHandle;
-use super::{Disk, DiskEngine, DiskTasks};
+use super::{Disk, DiskEngine};
 use crate::{Context, lock_mutex};
 
 /// In each turn, the owning task calls `handle_timeout`, submits requests and drains completions.
@@ -122,9 +123,9 @@ impl DiskQueue {
         self.handle_timeout(now);
     }
 
-    /// Extends [`Context::allow_polling`] to the disk's event loop.
+    /// Extends [`Context::allow_polling`] to the disk's event loops.
     pub fn allow_polling(&self) {
-        self.tasks.event_loop.allow_polling();
+        self.tasks.allow_polling();
     }
 
     /// Call it with each decision of an [`crate::OffloadPolicy`] of the owner, which has `context`.
@@ -213,8 +214,7 @@ impl DiskQueue {
         let (workers, creates_file) = (&self.shared.files.disk.workers, !requires_file);
         let may_need_flush = operation.is_journal_commit()
             || matches!(operation, DiskOperation::Sync { file } if file.kind.has_whole_blocks());
-        let flush_ticket =
-            may_need_flush.then(|| FlushTicket::acquire(&self.shared.files.disk)).flatten();
+        let flush_ticket = may_need_flush.then(|| self.acquire_flush_ticket()).flatten();
         let pool = match operation {
             DiskOperation::Read { file, bypasses_cache: true, .. }
                 if !self.is_transfer_uncached(volume, file) =>
@@ -278,6 +278,10 @@ impl DiskQueue {
                 .is_none_or(|open| files.check_name(volume, file, &open).is_ok())
     }
 
+    fn acquire_flush_ticket(&self) -> Option<FlushTicket> {
+        self.tasks.flush.as_ref().map(FlushHandle::acquire_ticket)
+    }
+
     fn create_pending_request(&self, id: DiskRequestId, volume: VolumeId) -> PendingRequest {
         PendingRequest {
             shared: self.shared.clone(),
@@ -324,7 +328,7 @@ impl DiskQueue {
         {
             request.group_waker = is_data_write.then(|| self.share_group_waker());
             if transfer.is_durable {
-                request.flush_ticket = FlushTicket::acquire(&self.shared.files.disk);
+                request.flush_ticket = self.acquire_flush_ticket();
             }
             return self.ring_batch.push(RingTransfer {
                 request,

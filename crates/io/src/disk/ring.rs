@@ -8,7 +8,7 @@
 use std::collections::VecDeque;
 use std::io::{self, IoSlice};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -25,7 +25,7 @@ use super::fair_queue::FairQueue;
 use super::file::OpenFile;
 use super::queue::PendingRequest;
 use super::transfer::{Memory, Transfer};
-use crate::{Context, Registration, Task, Turn};
+use crate::{Context, Registration, Task, Turn, lock_mutex};
 
 /// The completion queue is twice this size, so it cannot overflow.
 const MAX_IN_FLIGHT: usize = 512;
@@ -171,11 +171,16 @@ pub(super) struct RingTask {
     data_write_count: usize,
     last_volume: Option<VolumeId>,
     shared_until: Instant,
-    flushing_until: Instant,
+    /// Shared by the rings of a disk.
+    flushing_until: Arc<Mutex<Instant>>,
 }
 
 impl RingTask {
-    pub fn new(context: &Context, disk: &Disk) -> io::Result<Self> {
+    pub fn new(
+        context: &Context,
+        disk: &Disk,
+        flushing_until: Arc<Mutex<Instant>>,
+    ) -> io::Result<Self> {
         let uring = create_io_uring()?;
         uring.submitter().register_files(&[disk.directory.as_fd().as_raw_fd()])?;
         Ok(Self {
@@ -187,7 +192,7 @@ impl RingTask {
             data_write_count: 0,
             last_volume: None,
             shared_until: Instant::now(),
-            flushing_until: Instant::now(),
+            flushing_until,
         })
     }
 
@@ -197,8 +202,8 @@ impl RingTask {
         now: Instant,
     ) -> impl Fn(&(VolumeId, TransferClass)) -> bool + use<> {
         let admits_any = now >= self.shared_until || self.cost_in_flight < MAX_SHARED_COST;
-        let admits_data =
-            now >= self.flushing_until || self.data_write_count < MAX_DATA_WRITES_BESIDE_FLUSHES;
+        let admits_data = self.data_write_count < MAX_DATA_WRITES_BESIDE_FLUSHES
+            || now >= *lock_mutex(&self.flushing_until);
         move |(_, class)| admits_any && (admits_data || *class != TransferClass::DataWrite)
     }
 
@@ -252,7 +257,7 @@ impl Task for RingTask {
 
     fn handle_message(&mut self, now: Instant, message: RingTransfer) {
         if message.is_journal_write() {
-            self.flushing_until = now + FLUSHING_DURATION;
+            *lock_mutex(&self.flushing_until) = now + FLUSHING_DURATION;
             return self.journal_transfers.push_back(message);
         }
         let (flow, cost) = ((message.request.volume, message.get_class()), message.get_cost());

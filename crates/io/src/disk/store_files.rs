@@ -82,7 +82,7 @@ impl StoreFiles {
                 let proxy = self.disk.sync_proxy.as_ref().filter(|_| self.key.is_some());
                 let open = open_existing(file)?;
                 match &self.disk.device_flush {
-                    Some(flush) => open.sync_and_record_layout(flush.get_device())?,
+                    Some(flush) => open.sync_and_record_layout(flush.device)?,
                     None => open.sync_through(proxy)?,
                 }
                 self.check_name(volume, file, &open)?
