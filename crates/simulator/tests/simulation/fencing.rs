@@ -58,9 +58,14 @@ fn controller_that_was_frozen_with_its_clock_answers_no_read_and_no_flush() -> C
 
 #[test]
 fn answer_to_an_earlier_ping_confirms_no_read() -> CheckResult {
+    // With two shards, the other one's refusal can stop the controller before the answer arrives.
+    [1, 2].into_iter().try_for_each(read_before_a_late_answer)
+}
+
+fn read_before_a_late_answer(shard_count: u16) -> CheckResult {
     let config = ClusterConfig { replica_node_count: 2, ..Default::default() };
-    let mut simulation =
-        start_empty_volume(config, VolumeConfig { replica_count: 2, ..Default::default() })?;
+    let volume = VolumeConfig { replica_count: 2, shard_count, ..Default::default() };
+    let mut simulation = start_empty_volume(config, volume)?;
     let old_client = simulation.get_client();
     // The cut holds the answer to an idle ping until after the takeover.
     simulation.cluster.cut_one_way(REPLICAS[1], CONTROLLER);
