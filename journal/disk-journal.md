@@ -1,5 +1,7 @@
 # One journal for each disk
 
+[flush-path.md](flush-path.md) describes later changes: tmpfs uses the journal too, and a large commit puts its last blocks there.
+
 ## Problem
 
 A flush was up to 45 `fdatasync` calls in two rounds. The main job caused 3,000 to 4,600 device flushes/s, with a

@@ -15,7 +15,8 @@ returned old data.
 | Every member answers a ping that was sent after the read arrived | Chosen. |
 
 Requests join a round, and a link has one ping outstanding, so the rounds grow with the load. A ping leaves in
-the same send as the reads or the sync of its round, so a lone read still takes one round trip.
+the same send as the reads or the sync of its round, so a lone read still takes one round trip. A flush now
+[carries its round in the sync request](flush-path.md#the-protocol).
 
 The lease is gone altogether. A takeover no longer waits up to 1.25 s for it, and a replica keeps no time.
 The price is that a paused member delays reads, like writes, until its eviction.

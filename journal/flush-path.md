@@ -1,0 +1,113 @@
+# A flush costs two device waits
+
+## Problem
+
+A write and a flush at depth 1 took 0.8 to 0.9 ms on RAM disks with 100 µs of latency, where a round trip and two device waits
+are 0.3 ms. The main job's 500 flushes/s caused 1,500 to 3,300 device flushes/s on ext4. Reading the code gave the causes:
+
+| Cause | Cost |
+|---|---|
+| tmpfs did not use the journal. | Six device requests in a row: data, sync, and a write and a sync of each superblock |
+| The sync started when the flush arrived. | The write's round trip came first. |
+| Each shard pinged each member, which answered the ping and the sync separately. | 18 messages |
+| A commit of more than 24 blocks waited for its data writes before it synced the segments. | A third wait |
+| A store ran one commit at a time, and two stores' markers rarely shared a write. | Up to two more waits |
+| Each durable write and each `fdatasync` flushes the whole cache of a device without FUA. | Six or seven flushes for one commit of two shards |
+
+The durable marker stays. Without it, damage to the last flush [passes for a torn tail](bugs/unmarked-flush.md).
+
+## What each change gains
+
+A 32-core VM, with TLS and two shards. `experiments/flush-switches.patch` adds a switch for each change, and the scripts
+that ran. It applies to commit BASECOMMIT. The figures of this section are from its first version, at fca5eb2. One cluster ran
+the variants in turn, for 2 s or 4 s each, and that was done three times. Each row adds one change to the row above.
+
+A write and a flush at depth 1, in ms:
+
+| | RAM disks, 100 µs: p50 | p99 | One replica on ext4: p50 | Device flushes for each |
+|---|---|---|---|---|
+| As release 0.5.0 | 0.82, 0.87, 0.82 | 0.98, 1.08, 0.98 | | |
+| The journal on tmpfs | 0.48, 0.48, 0.48 | 0.78, 0.77, 0.78 | 0.88, 0.84, 0.99 | 3.0 |
+| The sync starts with the write | 0.39, 0.38, 0.40 | 0.51, 0.56, 0.56 | 0.85, 0.80, 0.92 | 3.0 |
+| The sync carries the round | 0.38, 0.37, 0.38 | 0.50, 0.49, 0.54 | | |
+| One shard confirms | 0.37, 0.37, 0.37 | 0.50, 0.51, 0.49 | 0.83, 0.89, 0.84 | 3.0 |
+| A shared device flush, on a worker thread | | | 0.85, 0.72, 0.74 | 2.0 |
+
+The main job on an aged volume of 2 GiB, with one replica on ext4:
+
+| | Flush p50, ms | Device flushes/s | Device MiB/s |
+|---|---|---|---|
+| Close to release 0.5.0 | 2.50, 2.37, 2.25 | 3,330, 3,349, 3,303 | 354 |
+| Unwritten blocks in the frame, and the protocol changes | 2.18, 2.10, 1.97 | 3,139, 3,043, 3,106 | 388 |
+| Two commits overlap | 2.29, 2.10, 2.20 | 3,046, 3,096, 2,957 | 388 |
+| Markers wait for each other | 2.05, 2.02, 2.01 | 2,742, 2,714, 2,662 | 384 |
+| A shared device flush | 2.19, 1.95, 1.83 | **1,003, 1,017, 1,015** | 375 |
+| All but the unwritten blocks | 2.20, 2.14, 2.06 | 1,117, 1,123, 1,125 | 342 |
+| All but the overlap | 2.03, 1.87, 1.89 | 1,047, 1,039, 1,039 | 375 |
+| All but the markers' wait | 2.28, 1.99, 2.14 | 1,159, 1,171, 1,178 | 379 |
+
+So the unwritten blocks cost a tenth more bandwidth, and save about 0.15 ms and 110 flushes/s. A disk with a backlog does not pay
+that, because more than 24 unwritten blocks are never copied. The overlap gained no latency in this load, whose flushes are 2 ms apart.
+It saves 30 flushes/s, and one of four waits for a flush that meets a running commit, which a store test counts.
+
+TIMETABLE
+
+## The third wait
+
+| Option | Result |
+|---|---|
+| The frame takes the blocks that are not in their slots yet, and the segments are synced at once | Chosen. It needs no new disk operation and no format change, because each entry already has all of its data or none. |
+| Write the last blocks with `RWF_DSYNC` | Not built. Without FUA, each such write flushes the device. |
+| A sync that the disk engine orders after the writes | Not built. It moves a safety rule out of the code that the simulator runs. |
+
+A commit with more than 24 unwritten blocks still waits for its data first. That is a large write followed by a flush, or a backlog.
+
+A commit that syncs segments returns to its store before its marker, which costs two wake-ups. The journal could sync those files
+itself. But the kernel reports a writeback error to only one of two concurrent syncs, and only the store knows its other syncs of that file.
+Instead, the journal knows which markers are about to come, and waits up to 200 µs so that they share a write.
+
+## One device flush for each round
+
+The kernel merges concurrent flushes only behind one that is running, so each round cost two or three. No POSIX call syncs two files at once.
+
+| Option | Result |
+|---|---|
+| `syncfs` | Not built. It also writes every dirty page of the file system. |
+| Both marker copies in one file | Not built. The loss of that file would hide the last flush again. |
+| Fewer commits, by a timer | Not built. At four flushes each, the budget allows one commit in 4 ms. |
+| Track which blocks were written before, and flush the device for overwrites | Not built. A defragmenter or a reflink changes a mapping unseen, and a restart forgets the blocks. |
+| Compare the file's extents with those from before its last `fdatasync`, and flush the device if they are equal | Chosen. |
+
+`ext4_sync_file` writes dirty pages, commits the transaction that last changed the inode's mapping, and flushes the device unless that commit does.
+For a direct overwrite only the flush is left, and it does not depend on the file. These cases would break that argument:
+
+| Case | Handling |
+|---|---|
+| The first write to allocated space | It converts an extent, so the list differs and the file is synced as before. A young volume therefore shares only its journal's flushes. |
+| A hole is punched and filled again with the same blocks | Each allocation and punch counts as a change. |
+| `data=journal` and some encrypted files buffer a direct write | `STATX_DIOALIGN` must report direct I/O for the file, which needs Linux 6.1. |
+| The `fdatasync` of a directory only forces a commit, which may flush nothing | The flush goes through an unnamed regular file. |
+| A failed flush | It fails every request that shared it, and each later sync on their descriptors. |
+| A device with FUA or without a write cache | `RWF_DSYNC` needs no flush there, so nothing is shared. |
+
+xfs would probably work the same way, but I did not check its code, so it is left out. With the shared flush skipped, `scripts/test-disk-faults power-loss` lost
+flushed data in the fifth round of small commits, so that test reaches this code. Five rounds of its mixed load did not notice.
+
+**The `fstatat` calls remain,** because they find a deleted or replaced journal file. The ring now makes them after the submission, while
+the device works. A file that is deleted after the check is lost like one that is deleted just after the write. inotify would save about 2 µs of CPU
+time for each, but needs a watch on every ancestor.
+
+## The protocol
+
+`Request::Flush` is a `Sync` with a confirmation round, and `Response::Flushed` leaves in the same send as the `Progress`. A field in `Progress`
+would have put the round into the store, which knows no links. A flush with one dirty shard takes 6 messages, and with two, 12.
+
+- A read never waits for a `Flush`, whose answer waits for the disk. It keeps its own ping.
+- A member that has nothing to sync gets a ping, because the failure detector times only pings and syncs. A sync that is 50 ms late brings a ping too.
+- A progress report alone proves nothing, even for a position that was first requested after the flush arrived: the store also syncs unprompted.
+- One shard's round suffices because a successor serves all shards together, after it has fenced a member in each.
+  `crates/model/src/shard_confirmation.rs` checks that, and has a counterexample for shards that serve separately. The main model cannot, because it fences a
+  replica in one step.
+- A controller that was [restored from a memory image](restored-memory.md) finds its later writes only in their shards. So the first flush of each
+  connection has a round in every shard.
+- The router still tells every shard of a flush, because only a shard knows whether another connection has written to it.
