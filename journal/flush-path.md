@@ -18,8 +18,8 @@ The durable marker stays. Without it, damage to the last flush [passes for a tor
 
 ## What each change gains
 
-A 32-core VM, with TLS and two shards. `experiments/flush-switches.patch` adds a switch for each change, and the scripts
-that ran. It applies to commit BASECOMMIT. The figures of this section are from its first version, at fca5eb2. One cluster ran
+A 32-core VM, with TLS and two shards. `experiments/flush-switches.patch` applies to commit fca5eb2. It adds a switch for each change, and
+`experiments/measure_flushes.sh DIRECTORY_ON_EXT4`, which produced these tables. One cluster ran
 the variants in turn, for 2 s or 4 s each, and that was done three times. Each row adds one change to the row above.
 
 A write and a flush at depth 1, in ms:
@@ -50,7 +50,12 @@ So the unwritten blocks cost a tenth more bandwidth, and save about 0.15 ms and 
 that, because more than 24 unwritten blocks are never copied. The overlap gained no latency in this load, whose flushes are 2 ms apart.
 It saves 30 flushes/s, and one of four waits for a flush that meets a running commit, which a store test counts.
 
-TIMETABLE
+## The journal's own loop
+
+The shared flush first ran on a worker thread, so each round woke that thread and then the disk's loop. That loop cannot wait for a flush, because
+it submits the stores' reads and writes. The journal now has a loop and an io_uring of its own on such a disk, and calls `fdatasync` there. For a
+write and a flush at depth 1, the replica's threads were scheduled 12.3, 10.4 and 12.5 times, against 25.0, 18.2 and 17.8 times with the worker. That was ext4 on a
+loop device of a loaded 32-core VM, whose latencies showed nothing.
 
 ## The third wait
 
