@@ -166,6 +166,13 @@ groups:
           summary: "A volume has lost data. `pipevol events` names it."
           runbook_url: file:///usr/share/doc/pipevol/docs/runbook.md#corrupt-or-lost-data
 
+      - alert: PipevolBackupJobFailed
+        expr: time() - max(max_over_time(pipevol_last_event_timestamp_seconds{kind="backup_job_failed"}[1h])) < 3600
+        labels: {severity: warning}
+        annotations:
+          summary: "A backup or restore has failed or was cancelled. `pipevol backup jobs` gives the reason."
+          runbook_url: file:///usr/share/doc/pipevol/docs/runbook.md#failed-backup-or-restore
+
       # A rolling restart evicts each replica once, and a volume has at most 5.
       - alert: PipevolRepeatedEvictions
         expr: sum by (volume) (increase(pipevol_volume_evictions_total[1h])) >= 6

@@ -222,6 +222,9 @@ pub(super) struct VolumeRecord {
     /// The volume's former name, if a recovery could not tell which of several volumes had it last.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub ambiguous_name: Option<String>,
+    /// A restore may overwrite and delete the volume. A recovery ends that, because the restore may have finished.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_restoring: bool,
     pub size_bytes: u64,
     pub shard_count: u16,
     pub replica_count: u8,

@@ -235,3 +235,68 @@ fn damage_in_a_directory_fails_the_verification_and_leaves_no_volume() {
     cluster.run_command("backup target remove t");
     cluster.build_command("backup list --target t").expect_failure("does not exist");
 }
+
+/// Returns a cluster with a directory as target `t`, and the id of a backup of `db@s`.
+fn start_cluster_with_backup() -> (TestCluster, String) {
+    let cluster = TestCluster::start();
+    let directory = cluster.get_directory().join("backups");
+    cluster.run_command(&format!("backup target add t file://{}", directory.display()));
+    write_pattern(&cluster.create_volume().uri, 0..16 * MIB, Pattern(1));
+    let (_, id) = create_backup(&cluster, "db@s");
+    (cluster, id)
+}
+
+/// Returns the id of a job that runs until the disks' latency is reset.
+fn start_slow_job(cluster: &TestCluster, arguments: &str) -> String {
+    cluster.set_disk_faults("--latency 500ms");
+    let command = format!("backup {arguments} --target t --no-wait");
+    let output = cluster.build_command(&command).expect_json();
+    output.get(0).unwrap_or(&output)["id"].as_str().unwrap().into()
+}
+
+#[test]
+fn cancelled_jobs_release_the_snapshot_and_the_name() {
+    let (cluster, id) = start_cluster_with_backup();
+    let restore = start_slow_job(&cluster, &format!("restore {id} copy"));
+    let backup = start_slow_job(&cluster, "create db@s --full");
+    for job_id in [&restore, &backup] {
+        cluster.run_command(&format!("backup cancel {job_id}"));
+        let status = wait_for_job(&cluster, job_id, |_| true).status;
+        assert_eq!(status.state, JobState::Failed);
+        assert_contains(status.reason.unwrap(), "cancelled");
+    }
+    cluster.set_disk_faults("--latency 0ms");
+    wait_until(|| list_volume_names(&cluster), |names| names == &["db"]);
+    cluster.run_command("snapshot delete db@s --yes");
+    cluster
+        .build_command(&format!("backup restore {backup} copy --target t"))
+        .expect_failure("incomplete");
+    cluster.run_command(&format!("backup delete {backup} --target t --yes"));
+    assert_pattern(&restore_backup(&cluster, &id, "copy"), 0..16 * MIB, Pattern(1));
+}
+
+#[test]
+fn old_metadata_neither_repeats_a_finished_restore_nor_deletes_its_volume() {
+    let (cluster, id) = start_cluster_with_backup();
+    let job_id = start_slow_job(&cluster, &format!("restore {id} copy"));
+    cluster.run_command("metadata backup backup.json");
+    assert_eq!(wait_for_job(&cluster, &job_id, |_| true).status.state, JobState::Running);
+    cluster.set_disk_faults("--latency 0ms");
+    assert_eq!(wait_for_job(&cluster, &job_id, |_| false).status.state, JobState::Completed);
+    write_pattern(&cluster.run_command("volume attach copy"), 0..16 * MIB, Pattern(2));
+
+    cluster.kill_all_nodes().unwrap();
+    cluster.wipe_node("manager-1");
+    cluster
+        .run_command("metadata restore backup.json --manager-config nodes/manager-1/config.toml");
+    cluster.start_stopped_nodes();
+    cluster.run_command("metadata recover --yes");
+    assert_eq!(wait_for_job(&cluster, &job_id, |_| false).status.state, JobState::Failed);
+    // A cancelled restore is cleaned up by the same sweep that would delete the recovered volume.
+    let cancelled = start_slow_job(&cluster, &format!("restore {id} other"));
+    cluster.run_command(&format!("backup cancel {cancelled}"));
+    cluster.set_disk_faults("--latency 0ms");
+    let name = format!("restoring-{job_id}");
+    wait_until(|| list_volume_names(&cluster), |names| names == &["db", &name]);
+    assert_pattern(&cluster.run_command(&format!("volume attach {name}")), 0..16 * MIB, Pattern(2));
+}

@@ -1,7 +1,7 @@
 //! Orders the running jobs, and ends them.
 //!
 //! A restore writes through an ordinary export of a volume with a temporary name, so every rule for lost writes applies
-//! to it. It uses or deletes that volume only while it has that name: under old metadata, it may have finished long ago.
+//! to it. It uses or deletes that volume only while [`VolumeRecord::is_restoring`] is set.
 
 use std::collections::BTreeMap;
 use std::time::Instant;
@@ -31,10 +31,6 @@ type History = (u64, Option<Epoch>);
 
 pub(super) fn get_history(record: &VolumeRecord) -> History {
     (record.membership.salvage_count, record.membership.accepted_loss_epoch)
-}
-
-pub(super) fn format_temporary_name(id: VolumeId) -> String {
-    format!("restoring-{id}")
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -99,9 +95,10 @@ impl JobRecord {
                     snapshot.ok_or("its snapshot was deleted, or its volume was salvaged")?;
                 Ok(Some(JobAction::Backup { snapshot, base }))
             }
-            Subject::Restore { .. } if record.name != format_temporary_name(record.id) => {
-                Err("its volume already has a name")
-            }
+            Subject::Restore { .. } if !record.is_restoring => Err(
+                "the metadata was recovered, so the restore may have finished earlier; its volume is kept \
+                 under its temporary name",
+            ),
             Subject::Restore { history } if is_salvaging || history != get_history(record) => {
                 Err("its volume was salvaged")
             }
@@ -115,9 +112,6 @@ impl JobRecord {
 
     fn advance_job(&mut self, cluster: &mut Cluster, now: Instant) {
         let id = self.volume_id;
-        if self.info.kind == JobKind::Restore && cluster.recovery.is_recovering(id) {
-            return self.end_job(cluster, now, Err("its volume has entered recovery mode".into()));
-        }
         if cluster.is_record_suspect(id) {
             return;
         }
@@ -205,7 +199,7 @@ impl JobRecord {
             .volumes
             .find_record(id)
             .filter(|_| is_failed && self.info.kind == JobKind::Restore);
-        if record.is_some_and(|record| record.name == format_temporary_name(id)) {
+        if record.is_some_and(|record| record.is_restoring) {
             if !cluster.is_record_suspect(id) {
                 cluster.write_queue.start_group();
                 // The deletion is refused until the export has closed.

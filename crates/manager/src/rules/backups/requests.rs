@@ -10,7 +10,7 @@ use pipevol_backup::{BackupRecord, SnapshotDescription};
 use pipevol_protocol::{JobId, SnapshotIdentity, VolumeId};
 
 use super::Backups;
-use super::jobs::{JobRecord, Subject, format_temporary_name, get_history};
+use super::jobs::{JobRecord, Subject, get_history};
 use crate::rules::cluster::Cluster;
 use crate::rules::commands::{Operation, SnapshotAction, VolumeAction};
 use crate::rules::{recovery, volumes};
@@ -152,7 +152,7 @@ impl Backups {
         self.get_target_spec(cluster, target)?;
         self.require_unreserved_name(&volume)?;
         volumes::validate_new_volume(cluster, now, volume_id, &volume)?;
-        let name = format_temporary_name(volume_id);
+        let name = format!("restoring-{volume_id}");
         let creation = CreateVolumeRequest {
             name,
             size_bytes,
@@ -161,7 +161,7 @@ impl Backups {
             ..Default::default()
         };
         cluster.write_queue.start_group();
-        volumes::create_volume(cluster, now, volume_id, &creation)?;
+        volumes::create_restoring_volume(cluster, now, volume_id, &creation)?;
         let info = JobInfo {
             id: JobId(volume_id.0),
             kind: JobKind::Restore,

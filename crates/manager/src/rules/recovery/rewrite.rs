@@ -52,7 +52,7 @@ impl Assessment<'_> {
         options: RewriteOptions,
         spare_controller: Option<String>,
     ) -> Option<Rewrite> {
-        let mut record = self.description?.clone();
+        let mut record = VolumeRecord { is_restoring: false, ..self.description?.clone() };
         if !self.is_controller_node(&record.controller) {
             record.controller = spare_controller?;
             record.remove_exports();

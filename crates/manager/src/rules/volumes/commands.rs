@@ -67,7 +67,18 @@ pub fn create_volume(
     Ok(())
 }
 
-/// Detaches a volume that was filled under a temporary name, and gives it `name`.
+pub fn create_restoring_volume(
+    cluster: &mut Cluster,
+    now: Instant,
+    id: VolumeId,
+    request: &CreateVolumeRequest,
+) -> Result<(), ApiError> {
+    create_volume(cluster, now, id, request)?;
+    reconfigure_volume(cluster, now, id, |record| record.is_restoring = true);
+    Ok(())
+}
+
+/// Detaches a volume that a restore has filled, and gives it `name`.
 pub fn publish_volume(
     cluster: &mut Cluster,
     now: Instant,
@@ -81,7 +92,8 @@ pub fn publish_volume(
     let temporary_name = cluster.volumes[&id].record.name.clone();
     let creation_order = get_creation_order(&cluster.term, &cluster.write_queue);
     reconfigure_volume(cluster, now, id, |record| {
-        (record.name, record.creation_order) = (name.into(), creation_order)
+        (record.name, record.creation_order) = (name.into(), creation_order);
+        record.is_restoring = false;
     });
     cluster.volumes.volume_ids.remove(&temporary_name);
     cluster.volumes.volume_ids.insert(name.into(), id);

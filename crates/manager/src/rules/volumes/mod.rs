@@ -30,8 +30,8 @@ use pipevol_api::{ApiError, ErrorCode};
 use pipevol_protocol::{Membership, VolumeId};
 
 pub use self::commands::{
-    create_volume, execute_volume_action, get_creation_outcome, get_volume_outcome, publish_volume,
-    validate_new_volume,
+    create_restoring_volume, create_volume, execute_volume_action, get_creation_outcome,
+    get_volume_outcome, publish_volume, validate_new_volume,
 };
 pub use self::commits::handle_commit;
 pub use self::controller_placement::relocate_detached_volume;

@@ -1,0 +1,16 @@
+# After a metadata recovery, a finished restore's volume would have been deleted
+
+**Found by** the first test of a restore under old metadata, before any release had backups.
+
+**Symptom.** The metadata was backed up during a restore. The restore finished, and a tenant wrote to the volume. After `metadata restore` and
+`metadata recover`, the volume had its temporary name again and its job had failed. The cleanup of a failed restore deletes a volume of that name.
+
+**Cause.** The job owned its volume for as long as that had the temporary name. I had assumed that a recovery takes the name from the newest
+description in the stores, but it keeps the name in the metadata, since no volume had ever been renamed.
+
+**Fix.** Ownership is a field of the volume's record, `is_restoring`, which the end of the restore and every recovery clear. Failing the job when a
+sweep sees recovery mode would not do, because a recovery can end by itself between two sweeps.
+
+**What remains.** The volume returns as `restoring-JOB`. Adopting the newer name would need the rules for [rival names](../recovered-names.md) to handle a rename.
+
+**Test.** `old_metadata_neither_repeats_a_finished_restore_nor_deletes_its_volume`.
