@@ -56,3 +56,9 @@ clears the witnesses and the staging ring, but drops no unsynced write. The comm
 
 A wrong guess: the first version of the test restarted the new leader and expected the old standby to lead. The restarted process claims a vacant
 leadership sooner than a standby's next poll, so the test now checks between the stop and the start.
+
+## The runbook's procedure with a real client
+
+fio verified random writes through a reconnecting `qemu-nbd`, while a local cluster with TLS rolled from 0.5.0 in the runbook's order, by SIGTERM and a start
+from the new executable. There was no systemd. In one run on an overloaded 32-core VM, fio saw no error in 60,416 writes and `volume verify` passed. The longest request was
+58 ms during the restarts of the manager and the replica nodes, and 1,008 ms during that of the controller. The feature level was 6 within 1.5 s of the last start.
