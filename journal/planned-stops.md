@@ -29,6 +29,22 @@ In the simulator (`planned_stops.rs`), a commit takes 200 ms and the node starts
 The cost is that a member of an active volume is now evicted and rebuilt even if it could have returned before the commit. A request that arrives at an idle
 volume during the stop still waits for the eviction.
 
+## `node restart` and `cluster restart`
+
+| Question | Choice | Reason |
+|---|---|---|
+| Exit and let systemd start it, or `exec` | `exec` | A local cluster has no service manager, and a later handover can pass descriptors through it. |
+| Which executable | The path of the original `execve` | `/proc/self/exe` names the replaced file, and resolves a symbolic link that an installation may have moved. |
+| Where the order is kept | In the node's record | The leader may be that node, and the command continues under its successor. The record needs feature level 6. |
+| When it ends | At the next process's registration, or after 50 s | A node that was cut off must not restart much later, while others are down. |
+| Who rolls the cluster | The command, over the API | A roll in the manager would be stored state that outlives the operator's attention. `--from` resumes it instead. |
+
+`--check` only loads the config file. An executable that passes it and then fails leaves the node down, as after `systemctl restart`, and the roll stops there.
+
+fio verified random writes through a reconnecting `qemu-nbd` during 10 restarts of a five-node local cluster with TLS, on ext4, with a debug build on an overloaded 32-core VM.
+It saw no error in 124,928 writes, and its longest write took 1,025 ms. A roll took 7.7 to 14.7 s. In a separate run, no daemon had opened a descriptor that would survive `exec`.
+Nothing here has run under systemd yet. The process keeps its state as an I/O flusher but not the capability, so it logs at each restart that it lacks `CAP_SYS_RESOURCE`.
+
 ## The takeover's decision
 
 Live migration adds cases to the takeover, whose decision was interleaved with its effects in one method. `decide_takeover` in `volume/verdict.rs` now maps
@@ -39,4 +55,5 @@ successful requests and the counts of 114 rare paths. No seed refuted a recorded
 
 ## What remains
 
-`node restart`, the controller's handover, `cluster restart` and live migration are not started.
+The controller's handover and live migration are not started, so a controller's restart closes its connections and both commands ask first. The handover belongs
+between `RestartTrigger`'s check and its `exec`. `systemctl reload` waits for it, because SIGHUP would otherwise disconnect clients without that question.

@@ -228,6 +228,15 @@ impl Client {
             .body)
     }
 
+    /// Returns once a new process of the node serves. The node may be the only manager.
+    pub async fn restart_node(&self, node: &str) -> Result<NodeInfo, ApiError> {
+        let (path, timeout) = (format_node_path(node, "/restart")?, self.completion_timeout);
+        Ok(self
+            .send_request_with_timeout(Method::POST, &path, timeout, |request| request)
+            .await?
+            .body)
+    }
+
     pub async fn remove_node(&self, node: &str) -> Result<(), ApiError> {
         self.send_empty(Method::DELETE, &format_node_path(node, "")?).await
     }
@@ -339,13 +348,24 @@ impl Client {
         path: &str,
         configure: impl Fn(RequestBuilder) -> RequestBuilder,
     ) -> Result<Reply<T>, ApiError> {
+        let has_standby = self.transport.get_manager_count() > 1;
+        let timeout = if has_standby { FAILOVER_TIMEOUT } else { RESTART_TIMEOUT };
+        self.send_request_with_timeout(method, path, timeout, configure).await
+    }
+
+    /// `timeout` is how long no manager may be available.
+    async fn send_request_with_timeout<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &str,
+        timeout: Duration,
+        configure: impl Fn(RequestBuilder) -> RequestBuilder,
+    ) -> Result<Reply<T>, ApiError> {
         let request_id = format!("{:032x}", rand::random::<u128>());
         let configure = |request: RequestBuilder| {
             let request = request.header(REQUEST_ID_HEADER, &request_id);
             configure(request.timeout(MAX_SERVER_WAIT + RESPONSE_TIMEOUT))
         };
-        let has_standby = self.transport.get_manager_count() > 1;
-        let timeout = if has_standby { FAILOVER_TIMEOUT } else { RESTART_TIMEOUT };
         let started_at = Instant::now();
         loop {
             match self.transport.send_request(method.clone(), path, timeout, &configure).await {

@@ -19,6 +19,7 @@ mod node_protocol;
 mod permissions;
 mod record_key;
 mod recovery;
+mod shutdown;
 mod statistics;
 mod tls;
 mod transport;
@@ -42,6 +43,7 @@ pub use node_protocol::*;
 pub use permissions::{ControllerHost, Permissions, Revocation, Revocations};
 pub use record_key::RecordKey;
 pub use recovery::*;
+pub use shutdown::*;
 pub use statistics::*;
 pub use tls::{
     SubjectFilter, TlsCredential, allow_role, install_tls_provider, load_client_tls_config,

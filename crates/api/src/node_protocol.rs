@@ -81,6 +81,8 @@ pub struct NodeReport {
     /// Standby managers only. Nodes have recently tried this manager, so the leader did not answer them.
     #[serde(default)]
     pub receives_node_requests: bool,
+    /// The latest order that this process has refused, and the cause.
+    pub restart_refusal: Option<(RestartOrder, String)>,
     /// Replica nodes only.
     pub allows_fault_injection: bool,
     /// A disk acknowledges writes from the device.
@@ -248,6 +250,15 @@ pub struct Assignments {
     pub removed_disks: Vec<(DiskId, PathBuf)>,
     /// For a replica node.
     pub faults: FaultSettings,
+    /// From feature level 6 on.
+    pub restart: Option<RestartOrder>,
+}
+
+/// An order to replace the process with the executable that is now at its path.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RestartOrder {
+    /// Unix time of the managers. It differs for each order to one process.
+    pub expires_at_ms: u64,
 }
 
 impl Assignments {

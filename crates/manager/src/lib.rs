@@ -19,7 +19,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use pipevol_api::{ApiError, ManagerConfig};
+use pipevol_api::{ApiError, ManagerConfig, ShutdownTrigger};
 use pipevol_protocol::ClusterId;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -56,7 +56,10 @@ pub enum ManagerError {
 }
 
 /// Serves the API until `shutdown` completes, then resigns and answers the open requests.
-pub async fn run_manager(config: ManagerConfig, shutdown: impl Future) -> Result<(), ManagerError> {
+pub async fn run_manager(
+    config: ManagerConfig,
+    shutdown: impl ShutdownTrigger,
+) -> Result<(), ManagerError> {
     config.node.validate().and(config.credentials.validate()).map_err(ManagerError::Config)?;
     config.policy.validate().map_err(ManagerError::Config)?;
     let store = Arc::new(MetadataStore::open(&config)?);
@@ -85,6 +88,7 @@ pub async fn run_manager(config: ManagerConfig, shutdown: impl Future) -> Result
     // On a task of its own, a burst of connections cannot delay the renewal of the lease.
     let mut server_task = JoinSet::new();
     server_task.spawn(server.serve_connections(listener, credential.clone()));
+    let shutdown = shutdown.wait_for_shutdown(candidate.subscribe_agent());
     let result = tokio::select! {
         biased;
         Err(error) = candidate.run_elections() => Err(error),

@@ -59,6 +59,7 @@ pub fn get_assignments(
             .map(|disk| (disk.id, disk.path.clone()))
             .collect(),
         faults: node.record.faults,
+        restart: super::nodes::find_restart_order(&cluster.term, node),
     }))
 }
 

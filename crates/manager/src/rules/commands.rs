@@ -89,6 +89,7 @@ pub enum NodeAction {
     Cordon,
     Uncordon,
     StartMaintenance(MaintenanceRequest),
+    Restart,
     Drain,
     Remove,
     ConfirmHost,

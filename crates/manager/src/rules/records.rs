@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use pipevol_api::{
     Event, ExportSpec, FailureDomain, FaultSettings, NodeRole, RecordKey, Registration,
-    VolumeLimits,
+    RestartOrder, VolumeLimits,
 };
 use pipevol_protocol::{
     CatalogChange, DiskId, ExportId, Intent, IntentAction, IntentId, Membership, RecordStamp,
@@ -61,6 +61,9 @@ pub(super) struct NodeRecord {
     pub replacement_serial: Option<u64>,
     pub registration: Registration,
     pub faults: FaultSettings,
+    /// The latest order to the process of `registration`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub restart: Option<RestartOrder>,
     /// It returned to metadata without its record and without volumes, and no recovery has run since.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub proves_metadata_loss: bool,

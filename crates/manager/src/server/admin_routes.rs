@@ -173,6 +173,11 @@ fn add_node_routes(router: &mut DocumentedRouter) {
         &route("POST", "/maintenance"),
         |names, request| names.with_node_action(NodeAction::StartMaintenance(request)),
     );
+    router.add_command::<NoInput, NodeInfo>(
+        "restartNode",
+        &route("POST", "/restart"),
+        |names, _| names.with_node_action(NodeAction::Restart),
+    );
     router.add_command::<NoInput, ()>("removeNode", &route("DELETE", ""), |names, _| {
         names.with_node_action(NodeAction::Remove)
     });

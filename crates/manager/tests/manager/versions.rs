@@ -1,5 +1,5 @@
 use pipevol_api::*;
-use pipevol_manager::rules::{FEATURE_LEVEL_KEY, NodeAction, Records, VolumeAction};
+use pipevol_manager::rules::{FEATURE_LEVEL_KEY, NodeAction, Operation, Records, VolumeAction};
 use pipevol_protocol::{CommitRequest, FeatureLevel, PROTOCOL_VERSIONS};
 
 use crate::fleet::{Fleet, assert_refused};
@@ -187,4 +187,25 @@ fn lost_metadata_does_not_raise_the_feature_level_above_a_late_old_node() {
     fleet.recover_metadata();
     assert_level_is_held(&mut fleet, "r0 last ran");
     fleet.assert_converged();
+}
+
+#[test]
+fn restart_needs_the_feature_level_and_its_order_expires() {
+    let build_restart = || Operation::Node { node: "r1".into(), action: NodeAction::Restart };
+    let mut fleet = create_mixed_fleet(&["r0"]);
+    let result = fleet.submit_operation(build_restart());
+    assert_refused(result, ErrorCode::FailedPrecondition, "r0 last ran an earlier version");
+
+    install_release(&mut fleet, "r0", FeatureLevel::V6);
+    fleet.submit_operation(build_restart()).unwrap();
+    fleet.run_seconds(1);
+    assert!(fleet.nodes["r1"].assignments.restart.is_some());
+    // The same process, which has ignored the order, registers with another leader.
+    fleet.restart_manager();
+    fleet.run_seconds(60);
+    let outcome = fleet.manager.get_outcome(fleet.now, &build_restart());
+    assert_refused(outcome, ErrorCode::FailedPrecondition, "no new process of node r1");
+    fleet.restart_manager();
+    fleet.run_seconds(3);
+    assert_eq!(fleet.nodes["r1"].assignments.restart, None);
 }

@@ -38,7 +38,9 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use pipevol_api::{ApiError, ControllerConfig, NodeAgent, NodeReport, Registration, TlsCredential};
+use pipevol_api::{
+    ApiError, ControllerConfig, NodeAgent, NodeReport, Registration, ShutdownTrigger, TlsCredential,
+};
 use pipevol_io::{EventLoopPool, LinkConnector};
 use pipevol_protocol::{BootId, Checksum};
 use pipevol_replication::{CopyBudget, ShardLimits};
@@ -83,7 +85,7 @@ struct NodeContext {
 /// Runs until `shutdown` completes and every volume has drained and stopped.
 pub async fn run_controller(
     config: ControllerConfig,
-    shutdown: impl Future<Output = ()>,
+    shutdown: impl ShutdownTrigger,
 ) -> Result<(), ControllerError> {
     let ControllerConfig { data_dir, socket_dir, node, cluster, .. } = &config;
     let data_lock = lock_directory(data_dir, "lock")
@@ -126,6 +128,7 @@ pub async fn run_controller(
     let _health_server = start_health_server(config.health_listen, &context.agent).await?;
     let _stage_reporter =
         start_stage_reporter(context.event_loops.get_stage_registry(), &context.agent);
+    let shutdown = shutdown.wait_for_shutdown(context.agent.to_receiver());
     let mut supervisor = Supervisor::start(context, cache);
     let result = tokio::select! {
         () = shutdown => Ok(()),

@@ -29,7 +29,7 @@ use std::time::Duration;
 
 use pipevol_api::{
     ApiError, EventKind, NodeAgent, NodeEvent, NodeReport, NodeRole, Registration, ReplicaConfig,
-    TlsCredential, allow_role,
+    ShutdownTrigger, TlsCredential, allow_role,
 };
 use pipevol_io::LinkListener;
 use pipevol_supervision::StoreInventory;
@@ -67,7 +67,10 @@ pub enum ReplicaError {
 }
 
 /// Serves until `shutdown` completes, then syncs and closes every store.
-pub async fn run_replica(config: ReplicaConfig, shutdown: impl Future) -> Result<(), ReplicaError> {
+pub async fn run_replica(
+    config: ReplicaConfig,
+    shutdown: impl ShutdownTrigger,
+) -> Result<(), ReplicaError> {
     config.node.validate()?;
     let data_dir = config.data_dirs.first().ok_or(ReplicaError::NoDataDirectory)?;
     let opener = DiskOpener::new(&config)?;
@@ -101,12 +104,12 @@ pub async fn run_replica(config: ReplicaConfig, shutdown: impl Future) -> Result
     let disk_set = DiskSet::new(opener, agent.clone(), staging_budget_bytes);
     let space_measured = disk_set.space_measured.clone();
     let staging_changed = disk_set.staging_changed.clone();
+    let mut shutdown = std::pin::pin!(shutdown.wait_for_shutdown(agent.to_receiver()));
     let mut assignments = agent.subscribe_assignments();
     let mut host = ReplicaHost::new(&config, disk_set, agent, credential, inventory);
     disks.opened.into_iter().for_each(|disk| host.serve_disk(disk));
     let _stage_reporter = host.start_stage_reporter();
     let mut retry_timer = tokio::time::interval(DELETION_RETRY_INTERVAL);
-    let mut shutdown = std::pin::pin!(shutdown);
     loop {
         tokio::select! {
             _ = &mut shutdown => break,

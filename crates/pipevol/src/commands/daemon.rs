@@ -4,11 +4,11 @@ use std::io;
 use std::path::PathBuf;
 
 use anyhow::Result;
-use pipevol_api::{NodeRole, load_config};
+use pipevol_api::{ControllerConfig, ManagerConfig, NodeRole, ReplicaConfig, load_config};
 use rustix::process::{Resource, Signal, getpid, getrlimit, kill_process};
 use rustix::thread::{CapabilitySet, capabilities, set_capabilities};
 
-use crate::signals::listen_for_stop_signal;
+use super::restart_trigger::RestartTrigger;
 
 const DESCRIPTOR_TABLE_SIZE: u64 = 16_384;
 
@@ -23,6 +23,9 @@ pub struct Arguments {
     /// Format of the log on stderr
     #[arg(long, value_name = "FORMAT", env = "PIPEVOL_LOG_FORMAT", default_value = "text")]
     log_format: LogFormat,
+    /// Only check that the config file loads, and exit
+    #[arg(long)]
+    check: bool,
     /// Stop when stdin is closed, so that a temporary cluster ends with its creator
     #[arg(long, hide = true)]
     stop_on_stdin_close: bool,
@@ -36,6 +39,13 @@ enum LogFormat {
 }
 
 pub fn run(role: NodeRole, arguments: Arguments) -> Result<()> {
+    if arguments.check {
+        return Ok(match role {
+            NodeRole::Manager => load_config::<ManagerConfig>(&arguments.config).map(drop),
+            NodeRole::Controller => load_config::<ControllerConfig>(&arguments.config).map(drop),
+            NodeRole::Replica => load_config::<ReplicaConfig>(&arguments.config).map(drop),
+        }?);
+    }
     // Reporting a failed log write would panic when the disk that holds the log is full.
     let subscriber = tracing_subscriber::fmt().log_internal_errors(false);
     let subscriber = subscriber.with_writer(io::stderr).with_max_level(arguments.log_level);
@@ -81,11 +91,7 @@ fn run_daemon(role: NodeRole, arguments: &Arguments) -> Result<()> {
     tracing::info!(%role, version = env!("CARGO_PKG_VERSION"), "starting");
     become_io_flusher()?;
     expand_descriptor_table()?;
-    let stop_signal = listen_for_stop_signal()?;
-    let shutdown = async {
-        stop_signal.await;
-        tracing::info!("received a stop signal; draining");
-    };
+    let mut trigger = RestartTrigger::new()?;
     if arguments.stop_on_stdin_close {
         std::thread::spawn(|| {
             let _ = io::copy(&mut io::stdin(), &mut io::sink());
@@ -96,16 +102,16 @@ fn run_daemon(role: NodeRole, arguments: &Arguments) -> Result<()> {
     // Controllers and replicas have their own event loops, and use Tokio only for control.
     match role {
         NodeRole::Manager => {
-            let manager = pipevol_manager::run_manager(load_config(path)?, shutdown);
+            let manager = pipevol_manager::run_manager(load_config(path)?, &mut trigger);
             tokio::runtime::Runtime::new()?.block_on(manager)?;
         }
         NodeRole::Controller => {
-            pipevol::block_on(pipevol_node::run_controller(load_config(path)?, shutdown))?;
+            pipevol::block_on(pipevol_node::run_controller(load_config(path)?, &mut trigger))?;
         }
         NodeRole::Replica => {
-            pipevol::block_on(pipevol_node::run_replica(load_config(path)?, shutdown))?;
+            pipevol::block_on(pipevol_node::run_replica(load_config(path)?, &mut trigger))?;
         }
     }
     tracing::info!("stopped");
-    Ok(())
+    trigger.restart_if_ordered()
 }

@@ -12,6 +12,8 @@ mod fault;
 mod local_cluster;
 mod metadata;
 mod node;
+mod restart;
+mod restart_trigger;
 mod setup;
 mod snapshot;
 mod snapshot_diff;

@@ -52,6 +52,16 @@ Example:
         #[arg(required = true, value_name = "NODE")]
         nodes: Vec<String>,
     },
+    /// Restart a node from the executable that is now at its path
+    #[command(after_help = "\
+Example:
+  pipevol node check-stop replica-4
+  pipevol node restart replica-4")]
+    Restart {
+        node: String,
+        #[command(flatten)]
+        confirmation: Confirmation,
+    },
     /// Let a node be down for a time without its replicas being copied elsewhere
     #[command(after_help = "\
 Example, around a reboot:
@@ -118,6 +128,9 @@ pub async fn run(command: AdminCommand, client: &Client, context: &Context) -> R
         }
         AdminCommand::Uncordon { node } => {
             context.print_change(&client.uncordon_node(&node).await?, &format!("Uncordoned {node}"))
+        }
+        AdminCommand::Restart { node, confirmation } => {
+            super::restart::restart_node(&node, &confirmation, client, context).await
         }
         AdminCommand::CheckStop { nodes } => check_stop(&nodes, client, context).await,
         AdminCommand::Maintenance { node, duration_ms } => {

@@ -17,7 +17,7 @@ use crate::terminal::quote_argument;
 
 const OPERATOR_CREDENTIAL_FILE_NAME: &str = "operator.pem";
 
-/// Set up a cluster on separate hosts
+/// Set up a cluster on separate hosts, or restart it
 #[derive(clap::Subcommand)]
 #[command(after_help = "\
 Example:
@@ -38,6 +38,14 @@ Examples:
     /// Print a short-lived token for `pipevol node join`
     #[command(after_help = "Example:\n  pipevol cluster token --lifetime 1h")]
     Token(TokenArguments),
+    /// Restart every node from its installed executable, one failure domain at a time
+    ///
+    /// Managers restart first, then replica nodes, then controllers. Each step waits until the volumes have their copies.
+    #[command(after_help = "\
+Examples:
+  pipevol cluster restart
+  pipevol cluster restart --from replica-4")]
+    Restart(super::restart::ClusterArguments),
 }
 
 #[derive(clap::Args)]
@@ -134,6 +142,9 @@ struct ExistingConfig {
 pub fn run(command: Command, context: &Context) -> Result<()> {
     match command {
         Command::Init(arguments) => initialize_cluster(*arguments, context),
+        Command::Restart(arguments) => {
+            context.run_with_client(super::restart::restart_cluster, arguments)
+        }
         Command::Token(arguments) => context.run_with_client(print_join_token, arguments),
     }
 }

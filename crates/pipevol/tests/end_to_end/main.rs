@@ -36,6 +36,7 @@ mod rebuild;
 mod recovery;
 mod replaced_attach;
 mod replica_faults;
+mod restarts;
 mod rollback;
 mod security;
 mod small_requests;

@@ -11,6 +11,7 @@ use super::hosts::{confirm_fenced_host, confirm_host};
 use super::joins::revoke_credentials;
 use super::maintenance::{set_maintenance_end, start_maintenance};
 use super::node::Node;
+use super::restarts::{order_restart, require_restarted};
 use crate::rules::cluster::Cluster;
 use crate::rules::commands::{NodeAction, Outcome};
 use crate::rules::records::{DeletionCause, NodeMode};
@@ -90,6 +91,9 @@ pub fn execute_node_action(
             (node.record.role != NodeRole::Controller)
                 .then(|| "it is not a controller node".into()),
         ),
+        NodeAction::Restart => {
+            ("restart", (!node.is_up()).then(|| "it is down; start it on its host".into()))
+        }
         NodeAction::DeleteOrphans => {
             ("delete the orphans of", (!node.is_up()).then(|| "it is down; start it first".into()))
         }
@@ -109,6 +113,7 @@ pub fn execute_node_action(
         NodeAction::StartMaintenance(request) => {
             start_maintenance(cluster, now, name, request.duration_ms)?
         }
+        NodeAction::Restart => order_restart(cluster, now, name)?,
         NodeAction::Drain => set_node_mode(cluster, name, NodeMode::Draining),
         NodeAction::Remove => remove_node(cluster, now, name),
         NodeAction::ConfirmHost => confirm_host(cluster, name),
@@ -131,6 +136,10 @@ pub fn get_node_outcome(
 ) -> Result<Outcome, ApiError> {
     match action {
         NodeAction::Cordon | NodeAction::Uncordon | NodeAction::StartMaintenance(_) => {
+            descriptions::get_node(cluster, name).map(Outcome::Node)
+        }
+        NodeAction::Restart => {
+            require_restarted(&cluster.term, cluster.nodes.find_node(name)?)?;
             descriptions::get_node(cluster, name).map(Outcome::Node)
         }
         NodeAction::Drain => get_drain_progress(cluster, name).map(Outcome::Drain),

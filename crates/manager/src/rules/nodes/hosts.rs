@@ -309,6 +309,7 @@ impl Nodes {
                 feature_level: Default::default(),
             },
             faults: FaultSettings::default(),
+            restart: None,
             proves_metadata_loss: false,
             maintenance_ends_at_ms: None,
             former_volumes: BTreeSet::new(),

@@ -13,6 +13,7 @@ mod isolation;
 mod joins;
 mod maintenance;
 mod node;
+mod restarts;
 mod sessions;
 mod versions;
 
@@ -36,6 +37,7 @@ pub use self::hosts::forget_unfenced_volume;
 pub use self::joins::admit_node;
 pub use self::maintenance::expire_maintenance_periods;
 pub use self::node::Node;
+pub use self::restarts::find_restart_order;
 pub use self::sessions::{
     SessionId, expire_sessions, handle_disconnect, handle_heartbeat, handle_registration,
     is_report_complete,

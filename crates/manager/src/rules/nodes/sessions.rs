@@ -9,7 +9,7 @@ use pipevol_api::{
     ApiError, DiskAddition, DiskFault, DiskReport, DuplicateDisk, ErrorCode, EventKind, Evidence,
     EvidenceKind, ExportNames, FaultSettings, Heartbeat, MAX_EXPORT_NAMES_PER_NODE,
     MAX_HEARTBEAT_EVENTS, NameOwners, NodeEvent, NodeIdentity, NodeReport, NodeRole, Registration,
-    StoreLimit, validate_name,
+    RestartOrder, StoreLimit, validate_name,
 };
 use pipevol_protocol::{DiskId, StageReport, VolumeId, define_counter};
 
@@ -70,6 +70,7 @@ pub struct Session {
     pub failed_disk_additions: Vec<(DiskAddition, String)>,
     pub stages: Vec<StageReport>,
     pub receives_node_requests: bool,
+    pub restart_refusal: Option<(RestartOrder, String)>,
 }
 
 impl Node {
@@ -147,6 +148,7 @@ pub fn handle_registration(
         lacks_staging_ring: false,
         has_outdated_cache: false,
         receives_node_requests: false,
+        restart_refusal: None,
         store_limit: None,
         reports_all_disks: false,
         conflicting_disks: None,
@@ -316,6 +318,7 @@ fn store_registration(
         replacement_serial: None,
         registration,
         faults: FaultSettings::default(),
+        restart: None,
         proves_metadata_loss: match cluster.nodes.get(name) {
             Some(node) => node.record.proves_metadata_loss,
             None => is_returning && cluster.volumes.is_empty(),
@@ -341,7 +344,7 @@ fn store_registration(
         record.maintenance_ends_at_ms = node.record.maintenance_ends_at_ms;
     }
     if node.record.registration.incarnation == record.registration.incarnation {
-        record.faults = node.record.faults;
+        (record.faults, record.restart) = (node.record.faults, node.record.restart);
     } else {
         node.event_count = 0;
         node.replaced_incarnations.insert(0, node.record.registration.incarnation);
@@ -397,6 +400,8 @@ fn apply_report(
     let session = node.session.as_mut().expect("a heartbeat has a session");
     session.applied_counter = applied_counter;
     session.stages = report.stages;
+    session.restart_refusal = report.restart_refusal;
+    session.restart_refusal.iter_mut().for_each(|(_, cause)| sanitize_message(cause));
     session.has_inspected_stores = !report.is_inspecting_stores;
     session.allows_fault_injection = report.allows_fault_injection;
     session.lacks_staging_ring = report.lacks_staging_ring;

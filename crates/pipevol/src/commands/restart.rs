@@ -1,0 +1,152 @@
+//! `pipevol node restart` and `pipevol cluster restart`.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context as _, Result, bail, ensure};
+use pipevol_api::{Client, FailureDomain, NodeInfo, NodeRole, NodeState, VolumeInfo};
+use pipevol_protocol::{VolumeId, VolumeState};
+use tokio::task::JoinSet;
+
+use super::Context;
+use super::value_parsers::parse_milliseconds;
+use crate::terminal::{Confirmation, format_count, format_optional, start_spinner};
+
+const ROLE_ORDER: [NodeRole; 3] = [NodeRole::Manager, NodeRole::Replica, NodeRole::Controller];
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+#[derive(clap::Args)]
+pub struct ClusterArguments {
+    /// Resume with the failure domain of this node, and skip those before it
+    #[arg(long, value_name = "NODE")]
+    from: Option<String>,
+    /// How long each step may wait for the volumes' copies
+    #[arg(long = "step-timeout", value_name = "D", default_value = "10m", value_parser = parse_milliseconds)]
+    step_timeout_ms: u64,
+    #[command(flatten)]
+    confirmation: Confirmation,
+}
+
+pub async fn restart_node(
+    name: &str,
+    confirmation: &Confirmation,
+    client: &Client,
+    context: &Context,
+) -> Result<()> {
+    confirm_disconnects(&[client.get_node(name).await?], confirmation, client).await?;
+    let spinner = start_spinner(format!("Restarting {name}"));
+    let node = client.restart_node(name).await?;
+    drop(spinner);
+    let version = format_optional(node.version.as_ref());
+    context.print_change(&node, &format!("Restarted {name} with version {version}"))
+}
+
+pub async fn restart_cluster(
+    ClusterArguments { from, step_timeout_ms, confirmation }: ClusterArguments,
+    client: &Client,
+    context: &Context,
+) -> Result<()> {
+    let (nodes, volumes) = (client.list_nodes().await?, client.list_volumes().await?);
+    let is_by_host = volumes.iter().any(|volume| volume.failure_domain == FailureDomain::Host);
+    let steps = plan_steps(&nodes, is_by_host);
+    let first_index = match &from {
+        Some(name) => (steps.iter().position(|step| step.contains(name)))
+            .with_context(|| format!("node {name:?} does not exist; see `pipevol node list`"))?,
+        None => 0,
+    };
+    let names = steps[first_index..].concat();
+    let nodes = Vec::from_iter(nodes.into_iter().filter(|node| names.contains(&node.name)));
+    if let Some(NodeInfo { name, .. }) = nodes.iter().find(|node| node.state == NodeState::Down) {
+        bail!("node {name} is down; start it, or run `pipevol node remove {name}` if it is gone");
+    }
+    confirm_disconnects(&nodes, &confirmation, client).await?;
+    let is_healthy = |volume: &&VolumeInfo| volume.state == VolumeState::Healthy;
+    let healthy_ids =
+        BTreeSet::from_iter(volumes.iter().filter(is_healthy).map(|volume| volume.id));
+    for (index, step) in steps.iter().enumerate().skip(first_index) {
+        eprintln!("Step {} of {}: {}", index + 1, steps.len(), step.join(", "));
+        let timeout = Duration::from_millis(step_timeout_ms);
+        run_step(step, &healthy_ids, timeout, client).await.with_context(|| {
+            format!(
+                "the restart has stopped; resume it with `pipevol cluster restart --from {}`",
+                step[0]
+            )
+        })?;
+    }
+    context.print_change(&names, &format!("Restarted {}", format_count(names.len(), "node")))
+}
+
+/// The names of the nodes that restart together, in order.
+fn plan_steps(nodes: &[NodeInfo], is_by_host: bool) -> Vec<Vec<String>> {
+    let mut steps = BTreeMap::<_, Vec<_>>::new();
+    for NodeInfo { name, role, host, rack, .. } in nodes {
+        let domain = match rack {
+            _ if *role == NodeRole::Manager => (None, Some(name)),
+            Some(rack) if !is_by_host => (Some(rack), None),
+            _ => (None, Some(host)),
+        };
+        let role_index = ROLE_ORDER.iter().position(|other| other == role);
+        steps.entry((role_index, domain)).or_default().push(name.clone());
+    }
+    steps.into_values().collect()
+}
+
+async fn confirm_disconnects(
+    nodes: &[NodeInfo],
+    confirmation: &Confirmation,
+    client: &Client,
+) -> Result<()> {
+    let mut volumes = Vec::new();
+    for node in nodes.iter().filter(|node| node.role == NodeRole::Controller && !confirmation.yes) {
+        volumes
+            .extend(client.check_stop(std::slice::from_ref(&node.name)).await?.interrupted_volumes);
+    }
+    let Some(first_volume) = volumes.first() else { return Ok(()) };
+    confirmation.confirm(&format!(
+        "Close the connections of {}, such as {first_volume}? A client that does not reconnect fails.",
+        format_count(volumes.len(), "attached volume")
+    ))
+}
+
+async fn run_step(
+    names: &[String],
+    healthy_ids: &BTreeSet<VolumeId>,
+    timeout: Duration,
+    client: &Client,
+) -> Result<()> {
+    wait_for_volumes(timeout, async || {
+        let first = client.check_stop(names).await?.obstacles.into_iter().next();
+        Ok(first.map(|obstacle| format!("volume {}: {}", obstacle.volume, obstacle.reason)))
+    })
+    .await?;
+    let mut restarts = JoinSet::new();
+    for name in names {
+        let (name, client) = (name.clone(), client.clone());
+        restarts.spawn(async move { client.restart_node(&name).await });
+    }
+    restarts.join_all().await.into_iter().try_for_each(|result| result.map(drop))?;
+    wait_for_volumes(timeout, async || {
+        let mut volumes = client.list_volumes().await?.into_iter();
+        let first = volumes.find(|volume| {
+            volume.state != VolumeState::Healthy && healthy_ids.contains(&volume.id)
+        });
+        Ok(first
+            .map(|volume| format!("volume {}: {}", volume.name, format_optional(volume.reason))))
+    })
+    .await
+}
+
+/// Returns once `find_obstacle` finds none.
+async fn wait_for_volumes(
+    timeout: Duration,
+    find_obstacle: impl AsyncFn() -> Result<Option<String>>,
+) -> Result<()> {
+    let (started_at, spinner) = (Instant::now(), start_spinner("Checking the volumes"));
+    while let Some(obstacle) = find_obstacle().await? {
+        let duration = humantime::format_duration(timeout);
+        ensure!(started_at.elapsed() < timeout, "waited {duration} for {obstacle}");
+        spinner.set_message(format!("Waiting for {obstacle}"));
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+    Ok(())
+}
