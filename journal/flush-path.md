@@ -90,6 +90,7 @@ For a direct overwrite only the flush is left, and it does not depend on the fil
 |---|---|
 | The first write to allocated space | It converts an extent, so the list differs and the file is synced as before. A young volume therefore shares only its journal's flushes. |
 | A hole is punched and filled again with the same blocks | Each allocation and punch counts as a change. |
+| A write extends the file, whose length changes after its extents | It counts as a change too. I found this by reading, after the first version; only a failed preallocation leads there. |
 | `data=journal` and some encrypted files buffer a direct write | `STATX_DIOALIGN` must report direct I/O for the file, which needs Linux 6.1. |
 | The `fdatasync` of a directory only forces a commit, which may flush nothing | The flush goes through an unnamed regular file. |
 | A failed flush | It fails every request that shared it, and each later sync on their descriptors. |

@@ -5,6 +5,7 @@
 use std::fs::File;
 use std::io::{self, IoSlice};
 use std::num::NonZeroU64;
+use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::path::Path;
 use std::sync::Mutex;
@@ -43,7 +44,7 @@ pub(super) struct OpenFile {
     is_direct: bool,
     /// A lower bound of the length of a direct file.
     known_length: AtomicU64,
-    /// The running allocations and hole punches.
+    /// The running allocations, hole punches and writes that extend a direct file.
     space_change_count: AtomicUsize,
     finished_space_change_count: AtomicU64,
     /// From before a sync that succeeded. See [`super::device_flush`].
@@ -123,11 +124,23 @@ impl OpenFile {
         Ok(())
     }
 
-    pub fn write_all(&self, mut offset: u64, buffers: &[Bytes]) -> io::Result<()> {
+    pub fn write_all(&self, offset: u64, buffers: &[Bytes]) -> io::Result<()> {
         let end = offset + buffers.iter().map(|buffer| buffer.len() as u64).sum::<u64>();
-        if self.needs_preallocation(end) {
-            self.preallocate_range(offset, end);
+        if !self.needs_preallocation(end) {
+            return self.write_range(offset..end, buffers);
         }
+        // If the preallocation fails, the write changes the file's length after its extents.
+        self.track_space_change(|| {
+            self.preallocate_range(offset, end);
+            self.write_range(offset..end, buffers)
+        })
+    }
+
+    fn write_range(
+        &self,
+        Range { start: mut offset, end }: Range<u64>,
+        buffers: &[Bytes],
+    ) -> io::Result<()> {
         let mut slices = SmallVec::<[IoSlice<'_>; MAX_IO_SLICES]>::new();
         slices.extend(buffers.iter().map(|buffer| IoSlice::new(buffer)));
         let mut unwritten = &mut slices[..];
@@ -204,10 +217,16 @@ impl OpenFile {
     fn change_space(&self, flags: FallocateFlags, offset: u64, length: u64) -> Result<(), Errno> {
         let (end, step) =
             (offset + length, if self.is_direct { length.max(1) } else { MAX_LOCKED_BYTES });
+        self.track_space_change(|| {
+            (offset..end).step_by(step as usize).try_for_each(|start| {
+                retry_on_intr(|| fallocate(&self.file, flags, start, step.min(end - start)))
+            })
+        })
+    }
+
+    fn track_space_change<T>(&self, change: impl FnOnce() -> T) -> T {
         self.space_change_count.fetch_add(1, Ordering::SeqCst);
-        let result = (offset..end).step_by(step as usize).try_for_each(|start| {
-            retry_on_intr(|| fallocate(&self.file, flags, start, step.min(end - start)))
-        });
+        let result = change();
         self.finished_space_change_count.fetch_add(1, Ordering::SeqCst);
         self.space_change_count.fetch_sub(1, Ordering::SeqCst);
         result
