@@ -50,7 +50,8 @@ product: a rebuild's sample ended before its first chunks did, and a [resumed me
 about 20 s together. Stored clusters as fixtures were not used: they would hold keys and expiring certificates, and could not serve beside a new node.
 
 On a 32-core VM, the data of 90df27a, 962f96b, c797e57, 31932ea and 36a77b4 opened whole after a clean stop, after SIGKILL of every node under load, and
-after a simulated reboot. Each cluster had a snapshot and a clone. The two oldest need the detach that the changelog describes after a crash. The reboot
+after a simulated reboot. Each cluster had a snapshot and a clone. The two oldest need the detach that the changelog describes after a crash. It must follow
+the first takeover: those releases record no writer, so a takeover fails whichever export is current. The test at first detached sooner, and then failed in some runs. The reboot
 clears the witnesses and the staging ring, but drops no unsynced write. The command for the four older releases is
 `scripts/test --test end_to_end -- --ignored upgrade::`.
 

@@ -4,7 +4,9 @@ use std::ops::Range;
 
 use pipevol::block_on;
 use pipevol::cluster::reserve_ports;
-use pipevol_api::{ControllerConfig, ManagerConfig, NodeRole, ReplicaConfig, load_config};
+use pipevol_api::{
+    ControllerConfig, ManagerConfig, NodeRole, ReplicaConfig, VolumeInfo, load_config,
+};
 use pipevol_protocol::VolumeState;
 use serde_json::{Value, json};
 
@@ -229,6 +231,12 @@ fn check_stored_data(release: &Release, shutdown: Shutdown) {
     if !release.records_writer && shutdown != Shutdown::Clean {
         // The upgrade step that the changelog gives for this case.
         for (name, uri) in [("db", &mut volume.uri), ("copy", &mut clone_uri)] {
+            // The first takeover cannot know which export has written, and so fails the current one.
+            let has_taken_over = |info: &VolumeInfo| match &info.reason {
+                Some(reason) => reason.contains("fails every request"),
+                None => info.state == VolumeState::Healthy,
+            };
+            wait_until(|| block_on(cluster.client.get_volume(name)).unwrap(), has_taken_over);
             cluster.run_command(&format!("volume detach {name}"));
             *uri = cluster.run_command(&format!("volume attach {name}"));
         }
