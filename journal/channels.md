@@ -120,6 +120,13 @@ A first version, which started at 85% and stopped at 1.1 cores, ran on the event
 **One shard is worse in two rows, so the default stays at two.** In two of its runs the peak and the cores were those of a
 replica without subtasks. A task of a saturated volume also waits for the others, and can stay below 85%, so the limit is now 75%.
 
+### Checks
+
+`experiments/subtask-switches.patch` applies to commit PATCH_BASE. With its `PV_RANDOM=1`, every shard moves its links and writes at random
+in each window, whatever its load. In that mode, two runs of `pipevol soak` (2.3 million writes, 43 evictions) and 42 episodes of
+`scripts/check-promises` (1.6 million requests) found no violation. Seven deliberate bugs, in the order of frames, the wake-ups, the bound on input,
+the check for progress and the end of the write task, each failed a test in `io/tests`.
+
 ## Design of channels
 
 Channels let one shard do what two do with subtasks, on 10.5 cores instead of 14.5, and keep one shard's cost at low rates. They also
