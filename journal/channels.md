@@ -122,7 +122,7 @@ replica without subtasks. A task of a saturated volume also waits for the others
 
 ### Checks
 
-`experiments/subtask-switches.patch` applies to commit PATCH_BASE. With its `PV_RANDOM=1`, every shard moves its links and writes at random
+`experiments/subtask-switches.patch` applies to commit 25e610e. With its `PV_RANDOM=1`, every shard moves its links and writes at random
 in each window, whatever its load. In that mode, two runs of `pipevol soak` (2.3 million writes, 43 evictions) and 42 episodes of
 `scripts/check-promises` (1.6 million requests) found no violation. Seven deliberate bugs, in the order of frames, the wake-ups, the bound on input,
 the check for progress and the end of the write task, each failed a test in `io/tests`.
