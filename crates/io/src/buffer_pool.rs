@@ -27,7 +27,7 @@ thread_local! {
 struct Pool {
     /// The most recently used one, which is likeliest to be in the CPU cache, is last.
     buffers: Vec<PooledBuffer>,
-    /// This many leading buffers have not been used since the last `free_unused_buffers`.
+    /// This many leading buffers have not been used since the last `free_unused_buffer` that found none.
     unused_count: usize,
     is_pin_limit_reached: bool,
 }
@@ -123,12 +123,18 @@ pub(crate) fn has_buffers() -> bool {
     POOL.with_borrow(|pool| !pool.buffers.is_empty())
 }
 
-/// Frees the buffers that are not pinned and have not been used since the previous call.
-pub(crate) fn free_unused_buffers() {
+/// Frees one buffer that is not pinned and has not been used since this last returned `false`. Returns
+/// whether there was one. Unmapping all that a backlog has left would block the thread for milliseconds.
+pub(crate) fn free_unused_buffer() -> bool {
     POOL.with_borrow_mut(|pool| {
-        pool.buffers.extract_if(..pool.unused_count, PooledBuffer::try_reclaim).for_each(drop);
-        pool.unused_count = pool.buffers.len();
-    });
+        let index =
+            pool.buffers[..pool.unused_count].iter_mut().position(PooledBuffer::try_reclaim);
+        match index {
+            Some(index) => drop(pool.remove_buffer(index)),
+            None => pool.unused_count = pool.buffers.len(),
+        }
+        index.is_some()
+    })
 }
 
 /// Returns the allocator's free pages to the kernel. Other threads' allocations can wait meanwhile.
@@ -176,12 +182,11 @@ mod tests {
     }
 
     #[test]
-    fn only_unused_and_unpinned_buffers_are_freed() {
+    fn only_unused_and_unpinned_buffers_are_freed_one_at_a_time() {
         let [_pinned, ..] = [(); 4].map(|()| fill_buffer());
-        free_unused_buffers();
-        assert_eq!(count_buffers(), 4);
+        assert!(!free_unused_buffer());
         fill_buffer();
-        free_unused_buffers();
-        assert_eq!(count_buffers(), 2);
+        let counts = [(); 3].map(|()| (free_unused_buffer(), count_buffers()));
+        assert_eq!(counts, [(true, 3), (true, 2), (false, 2)]);
     }
 }

@@ -23,6 +23,8 @@ use crate::{LatencyRecorder, buffer_pool, lock_mutex};
 const MAX_ROUNDS_PER_POLL: usize = 3;
 /// Pooled buffers that stay unused for this long are freed.
 const BUFFER_TRIM_INTERVAL: Duration = Duration::from_secs(2);
+/// The time between two of them.
+const BUFFER_FREE_INTERVAL: Duration = Duration::from_millis(3);
 
 pub(super) fn start_thread(
     loops: Arc<Loops>,
@@ -192,8 +194,10 @@ impl Scheduler {
             self.lag_recorder.record_sample(now - entry.deadline.take().unwrap_or(now));
             entry.context.get_waker().wake_by_ref();
         }
-        if self.trim_deadline.take_if(|deadline| *deadline <= now).is_some() {
-            buffer_pool::free_unused_buffers();
+        if self.trim_deadline.take_if(|deadline| *deadline <= now).is_some()
+            && buffer_pool::free_unused_buffer()
+        {
+            self.trim_deadline = Some(now + BUFFER_FREE_INTERVAL);
         }
     }
 
