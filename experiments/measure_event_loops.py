@@ -14,12 +14,14 @@ import subprocess
 import tempfile
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
 LIGHT_VOLUME_COUNT = 15
 LIGHT_VOLUME_MIB = 128
 WARMUP_S = 1
+MAX_IDLE_S = 10
 LIGHT_LOAD = "--rate 2000 --flush-rate 100"
 CASE_HELP = """80k (a rate with 500 flushes/s), 15x2000 (volumes and their rate), qd64 (a closed loop),
 read64, mixed64, commit, fio64, burst (after idle time), tenants (14 light volumes beside a closed loop)
@@ -36,6 +38,7 @@ class Cluster:
             "PV_SWITCHES": str(self.switch_file),
         }
         self.uris: dict[str, str] = {}
+        self.used_at: dict[str, float] = {}
         self.run_command(f"up --data-dir {directory} --detach --fault-injection --encrypt-loopback")
         self.run_command("fault set replica-1 --latency 100us --flush-stall 50ms")
         self.run_command("fault set replica-2 --latency 100us")
@@ -51,7 +54,7 @@ class Cluster:
         return result.stdout.strip()
 
     def find_or_create_volume(self, name: str, size_mib: int, suffixes: list[str]) -> str:
-        """Returns the arguments of `pipevol bench` for a volume that was filled and overwritten."""
+        """Returns the arguments of `pipevol bench` for a volume that was filled."""
         suffixes = [suffix for suffix in suffixes if suffix != "z"]
         name = "-".join([name, *suffixes])
         if name not in self.uris:
@@ -59,13 +62,19 @@ class Cluster:
             frontend = "--frontend vhost-user-blk" if "v" in suffixes else ""
             self.run_command(f"volume create {name} --size {size_mib}M {shards}")
             self.uris[name] = self.run_command(f"volume attach {name} {frontend}")
-            prefill, write_count = "", 0
-            while write_count < 1.5 * size_mib * 256:
-                flags = f"--size {size_mib}M --warmup 0s --duration 400ms --queue-depth 256"
-                bench = f"bench {self.uris[name]} -y --json --data-seed 7 {flags} {prefill}"
-                write_count += json.loads(self.run_command(bench))["write"]["count"]
-                prefill = "--no-prefill"
+            flags = f"--size {size_mib}M --warmup 0s --duration 1ms"
+            self.run_command(f"bench {self.uris[name]} -y --data-seed 7 {flags}")
         return f"bench {self.uris[name]} -y --json --data-seed 7 --no-prefill --size {size_mib}M"
+
+    def age_volume(self, volume: str) -> None:
+        """Grows the stores to their working size, which they release after 8 s without writes."""
+        size_mib = int(volume.split()[-1].removesuffix("M"))
+        write_count = 0
+        is_idle = time.time() > self.used_at.get(volume, 0) + MAX_IDLE_S
+        while is_idle and write_count < 1.5 * size_mib * 256:
+            bench = f"{volume} --warmup 0s --duration 500ms --queue-depth 256"
+            write_count += json.loads(self.run_command(bench))["write"]["count"]
+        self.used_at[volume] = time.time()
 
     def list_commands(self, case: str, duration_s: int) -> list[str]:
         name, *suffixes = case.split("/")
@@ -74,7 +83,9 @@ class Cluster:
 
         def list_light_commands(count: int, load: str) -> list[str]:
             names = (f"light{index}" for index in range(count))
-            volumes = (self.find_or_create_volume(n, LIGHT_VOLUME_MIB, suffixes) for n in names)
+            volumes = [self.find_or_create_volume(n, LIGHT_VOLUME_MIB, suffixes) for n in names]
+            with ThreadPoolExecutor(count) as executor:
+                list(executor.map(self.age_volume, volumes))
             return [f"{self.client} {volume} {timing} {load}" for volume in volumes]
 
         if name == "idle":
@@ -83,6 +94,7 @@ class Cluster:
             count, rate = name.split("x")
             return list_light_commands(int(count), f"--rate {rate} --flush-rate 100")
         volume = self.find_or_create_volume("main", self.size_mib, suffixes)
+        self.age_volume(volume)
         bench = f"{self.client} {volume} {timing}"
         if name.startswith("fio"):
             return [

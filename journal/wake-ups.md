@@ -1,0 +1,110 @@
+# Fewer messages and wake-ups
+
+## Problem
+
+Release 0.5.0 (36a77b4) spent 76 µs of CPU time on a write of the main job, which needs 18. Fifteen volumes at 2,000
+writes/s took 14 cores, where 2.2 would do. One writer at depth 1 made four cores poll.
+
+All figures are from 32-core Zen 3 VMs, on which the client and all nodes run, with TLS and three copies on tmpfs with 100 µs
+of injected latency. *Cores* is the CPU time of all daemons divided by the wall time.
+
+## Where the time went before the work
+
+80,000 uniform writes/s and 500 flushes/s, with a 50 ms flush stall each second, for 60 s on an aged volume.
+
+| | RAM disks, 20 GiB | One replica on ext4, 8 GiB |
+|---|---|---|
+| Write p50, ms | 0.69, 0.73, 0.75 | 0.90, 338, 0.96 |
+| Write p99, ms | 1.20, 1.33, 1.35 | 1,777, 4,450, 1,554 |
+| Flush p50, ms | 1.68, 1.77, 1.78 | 3.6, 370, 3.6 |
+| Flush p99, ms | 44 (the injected stall) | 7,579, 7,592, 4,895 |
+| Cores; the limit is 1.45 | 5.97, 6.10, 6.23 | 5.42, 5.16, 5.33 |
+| Of which the controller; each replica | 2.1; 1.3 | |
+| Waiting for a core | 0.03 cores | |
+| Device flushes/s | | 2,130, 1,463, 2,008 |
+| Why the last were last | Queues in the controller's two shard threads (inferred) | The disk's slow periods |
+
+On 2 GiB without injected latency, the daemons made 362,000 system calls a second, of which 69,000 were sends.
+
+| Share of the profile | Where |
+|---|---|
+| 24% | Sending, with the loopback receive path and the wake-up of the receiver |
+| 10% | `epoll_wait`, nearly all of it in switching to the woken thread |
+| 7% | Receiving |
+| 7% | `pwritev` to tmpfs, at two blocks a call |
+| 12% | AES-GCM |
+| 9% | libc: copies and allocation |
+| 26% | pipevol's own code, in which no function exceeds 1.1% |
+
+The limit counts 16 µs for each batched write: 0.5 to receive it, 0.4 for four hashes, 3.1 for six cipher passes, 3.4 for three
+TCP transfers, 1.4 for three staging copies, 4.5 for three writes to tmpfs, 2.1 for three indexes and 0.5 for the controller's
+bookkeeping. A message costs 9.1 µs more, and 2,500 batches and 500 flushes a second need six each. The 15 volumes cannot batch, so
+seven messages make their write 71 µs.
+
+The machines were busy with messages, so each had to be given less to do.
+
+## Method
+
+`experiments/measure_event_loops.py` runs the cases, in trials of 2 s on 1 GiB, and changes switches while the cluster runs.
+Such a short trial measures the cores to about 5%, but one pause of 20 ms decides its p99. Each cell below is one trial.
+`experiments/wake-up-switches.patch` applies to 36a77b4:
+
+```
+experiments/measure_event_loops.py target/release/pipevol --cases "80k 80k/1" --switches "iv=150 iv=400,kb=128,mute=1"
+```
+
+## The main job, one change at a time
+
+Cells are the write p50 and p99 in ms, the cores, and the context switches in thousands a second.
+
+| Variant | Two shards | One shard |
+|---|---|---|
+| Release 0.5.0 | 0.69, 2.15; 5.75; 46 | 0.87, 4.88; 3.67; 21 |
+| **Batches of 400 µs or 128 KiB** (`iv=400,kb=128`) | 0.93, 1.91; 4.97; 46 | 1.17, 2.51; 3.17; 25 |
+| **And the socket is not read meanwhile** (`mute=1`); call this B | 0.88, 1.55; 4.83; 46 | 1.29, 4.23; 3.21; 22 |
+| B, and a shard waits only for its last link (`once=1`) | 0.88, 1.90; 4.83; 46 | 1.18, 3.22; 3.21; 23 |
+| B, and a writeback completion waits for the next batch (`lazy=1000`) | 0.83, 1.43; 4.54; 44 | 1.18, 4.17; 3.11; 21 |
+| **B, and fuller loops** (`op=750,os=880,fast=950`); call this F | 0.80, 1.34; 3.53; 22 | 1.20, 6.75; 3.16; 22 |
+| F, with `once` and `lazy` | 0.88, 2.13; 3.55; 21 | 1.29, 3.96; 3.00; 23 |
+| The same, and a batch does not leave at the last reply (`ack=0`) | 0.92, 1.76; 3.77; 20 | 1.52, 3.86; 3.08; 20 |
+| The same with 550 µs and 192 KiB | 0.98, 1.83; 3.30; 21 | 1.46, 4.22; 2.97; 21 |
+| F with `lazy`, and the controller reads its sockets once in 150 µs (`c.t1=150,tm=1,tr=4`) | 0.98, 1.69; 3.50; 16 | 1.20, 2.25; 2.94; 23 |
+| No batcher, and the controller reads its sockets once in 350 µs | 1.02, 1.93; 3.42; 15 | 1.25, 7.28; 2.96; 15 |
+
+- **The balancer was the largest cost,** which nobody had predicted. It moved a task whenever a window of 8 ms exceeded 70%, and packed only
+  up to 55%. A task's measured load also grows when it is alone, because it then runs on cold caches and wakes its peers. So each replica kept its two
+  stores on two loops that together did the work of 0.7. Now the short window must be saturated (95%), or a window of 100 ms must exceed 88%.
+- **Waking a shard once gained nothing.** I expected a fifth of the wake-ups to go. A loop that is 70% busy takes most answers
+  without having slept, and the variant pays two `epoll_ctl` calls whenever the last link changes. It would also have hidden which member is slow. It is only in the patch.
+- **The pause of the input** is worth 0.15 cores here. The socket stays in the epoll set without read interest, so the client's send wakes nobody, and a steady stream
+  makes no `epoll_ctl` call. A vhost-user queue leaves its kicks disabled instead. The write fence is unaffected: a pause only makes a request's `sent_before` later, which
+  is the safe direction, and the proofs do not come from epoll.
+- **128 KiB** is what the default buffer of a Unix socket holds with room to spare. Above 80,000 writes/s the interval shrinks to keep that size.
+- **One shard** saves another 0.4 cores, but its thread is then 80% busy on this CPU, and its p99 is over 2 ms.
+
+## A steady client passed for a full queue
+
+The profile of the 15 volumes had 5% in `sched_yield`, although no client of it waits for replies. [The test for a full queue](pacing.md) took
+four equal peaks for the queue's size. At 2,000 writes/s the peak is 2 or 3 in most windows, so each volume polled now and then, and its writes
+were not batched. One slow reply is enough to tell the two kinds of client apart, since only an open loop then exceeds its peak. So a size must now also be the highest depth of the last 0.5 to
+1 s. The price is that a client which lowers its depth gets polling up to a second later.
+
+## Polling
+
+Cells are requests/s, the p50 in ms, and the cores. The first four rows are from 36a77b4 with switches, and the last two from the new batcher and balancer.
+
+| Load | All nodes poll | Only the controller | Nobody |
+|---|---|---|---|
+| Writes at depth 1 | 7,700; 0.12; 4.0 | **4,400; 0.21; 1.8** | 2,800; 0.35; 1.3 |
+| A write and a flush at depth 1 | **1,000; 0.94; 3.4** | 700; 1.36; 1.6 | 600; 1.65; 1.2 |
+| Reads at depth 1 | **4,600; 0.21; 3.6** | 2,600; 0.38; 1.6 | 2,400; 0.39; 1.1 |
+| Writes at depth 64 | **91,000; 0.69; 8.1** | 97,000; 0.66; 6.2 | 91,000; 0.68; 5.0 |
+| Writes at depth 16 | **78,000; 0.19; 5.0** | 55,000; 0.27; 4.0 | 43,000; 0.36; 3.3 |
+| Writes at depth 256 | **248,000; 0.95; 9.5** | 187,000; 1.14; 7.5 | 212,000; 1.13; 6.9 |
+
+At depth 1, polling leaves the CPU time of a request about the same, and buys latency with cores. That is worth it for a client that waits for data or for a commit. For
+fewer than four plain writes in flight only the controller polls, which halves the cores and costs such a client 40% of its rate. After the row for depth 64, I first applied that
+to every write-only client. The last two rows showed that to be wrong.
+
+A node also has one budget of polling time: a core for each eight loops, which is two cores of 32. Each loop reports its polling every 8 ms, and sleeps in the next window if the budget
+is overdrawn. So fifteen serial clients cost a node two idle cores, not fifteen.
