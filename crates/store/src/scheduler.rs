@@ -35,6 +35,9 @@ struct State {
     awaiting_change: BTreeSet<TaskId>,
     awaiting_slice: VecDeque<TaskId>,
     remaining_ns: usize,
+    /// The most work of any slice, and that of the current one.
+    #[cfg(test)]
+    slice_work_ns: (usize, usize),
     /// This task gets a slice only from [`Scheduler::resume_paced_task`].
     paced_task: Option<TaskId>,
     is_paced_task_waiting: bool,
@@ -136,6 +139,17 @@ impl Scheduler {
     pub fn record_work(&self, estimated_ns: usize) {
         let state = &mut *self.0.borrow_mut();
         state.remaining_ns = state.remaining_ns.saturating_sub(estimated_ns);
+        #[cfg(test)]
+        {
+            let (peak_ns, current_ns) = &mut state.slice_work_ns;
+            *current_ns += estimated_ns;
+            *peak_ns = (*peak_ns).max(*current_ns);
+        }
+    }
+
+    #[cfg(test)]
+    pub fn get_peak_slice_ns(&self) -> usize {
+        self.0.borrow().slice_work_ns.0
     }
 
     /// Each future of a [`join_all`] starts with this, or all would take a step in a spent slice.
@@ -181,6 +195,8 @@ impl Scheduler {
     pub fn start_slice(&self, slice_ns: usize) {
         let state = &mut *self.0.borrow_mut();
         state.remaining_ns = slice_ns;
+        #[cfg(test)]
+        (state.slice_work_ns.1 = 0);
         // The first task in the queue used up the previous slice, so it goes last.
         state.awaiting_slice.rotate_left(state.awaiting_slice.len().min(1));
         state.ready.append(&mut state.awaiting_slice);

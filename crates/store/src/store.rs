@@ -317,6 +317,11 @@ impl Store {
         self.context.superblock.borrow().current.witness_id
     }
 
+    #[cfg(test)]
+    pub(crate) fn get_peak_slice_ns(&self) -> usize {
+        self.context.scheduler.get_peak_slice_ns()
+    }
+
     pub fn get_fence(&self) -> Fence {
         self.accepted.fence
     }

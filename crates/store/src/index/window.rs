@@ -135,6 +135,10 @@ impl<'a> Layers<'a> {
             *pages = &pages[..pages.partition_point(|page| page.first_block.get() < range.end)];
         }
         let payloads = self.read_pages(page_lists.iter().copied().flatten()).await?;
+        if self.reader.policy == ReadPolicy::Checkpoint {
+            // The reads of concurrent merges complete together, and their windows must not share one slice.
+            self.reader.context.scheduler.wait_for_slice().await;
+        }
 
         let mut window = Window { end: range.end, ..Window::default() };
         window.has_read_error = (self.descriptors.iter().chain(&payloads))

@@ -410,3 +410,12 @@ fn write_cancels_the_release_of_an_idle_store() {
     driver.complete_requests();
     assert!(driver.store.get_progress().space.used_bytes > size_bytes * 3 / 2);
 }
+
+#[test]
+fn merges_whose_pages_miss_the_cache_do_not_share_one_slice() {
+    let mut driver = open_filled(2 * GIB, build_options(StoreTuning::default(), 8 * MIB));
+    write_randomly(&mut driver, 2 * GIB, GIB / 2, |_| {});
+    driver.wait_until_idle();
+    let peak_ns = driver.store.get_peak_slice_ns();
+    assert!(peak_ns < 3 * driver.options.tuning.slice_ns, "{peak_ns} ns");
+}
