@@ -108,3 +108,33 @@ to every write-only client. The last two rows showed that to be wrong.
 
 A node also has one budget of polling time: a core for each eight loops, which is two cores of 32. Each loop reports its polling every 8 ms, and sleeps in the next window if the budget
 is overdrawn. So fifteen serial clients cost a node two idle cores, not fifteen.
+
+## Fifteen light volumes
+
+Each volume has 2,000 writes/s and 100 flushes/s, so nothing batches by itself. Latencies are those of the slowest volume. The first three rows are from
+36a77b4 with switches. The others are from be13361 with `experiments/loop-tick-switches.patch`, where tmpfs also uses the journal, which costs each replica
+0.25 cores. These stores were still growing, which inflates every p99; the driver now ages them just before a trial.
+
+| Variant | Write p50, p99 in ms | Cores | Switches, thousands/s |
+|---|---|---|---|
+| Release 0.5.0 | 0.69, 4.6 | 16.0 | 138 |
+| A volume is light up to 50% of a loop, not 30%; loops pack to 70% and shed above 85% | 0.66, 4.3 | 10.0 | 42 |
+| Packing to 85%, with a tick of 250 µs | 2.12, 5.3 | 5.4 | 11 |
+| **The second row, with the new batcher** | 0.67, 4.3 | 10.2 | 57 |
+| A shared loop reads its sockets once in 150 µs, and nobody wakes it between (`t=150`) | 1.23, 3.3 | 9.2 | 36 |
+| Once in 250 µs | 1.65, 3.8 | 8.1 | 35 |
+| Only the controller, once in 250 µs (`c.t=250,lazy=1000`) | 1.33, 3.1 | 8.7 | 45 |
+| Once in 400 µs, on loops that pack to 60% | 1.92, 3.3 | 7.5 | 31 |
+| A single write waits up to 600 µs for a second (`h=600,lazy=1000`) | 1.06, 3.1 | 7.8 | 42 |
+| That and the tick of 150 µs | 1.33, 3.4 | 6.7 | 32 |
+
+- **The old limits were a trap.** Alone on a loop, such a volume costs the controller 45% of a core, so it no longer counted as light, and was kept away from the others. It then
+  stayed that expensive. The controller used all 16 loops.
+- **The tick lost again,** as in [the earlier trial](shared-server.md). I expected it to be the main gain, and to add half a tick at each of three hops. It added
+  four ticks, probably because a timed sleep ends late on this VM, and because a write then waits behind its predecessor. A loop that is 85% busy already serves several volumes for each wake-up.
+- **Waiting for a second write** is the better trade, since it removes messages and not only wake-ups. It is not in the product: it adds 60% to the median of a client that has
+  no queue, and it would slow a database that writes its log and then flushes.
+
+**What stands in the way of 4.5 cores.** On this VM a send costs 11 µs, not the 9 µs that the limit counts for a whole message, and a receive 2.7 µs. In a profile of 8.3 cores, `sendto` had
+30%, `recvfrom` 7.5% and `epoll_wait` 6%: 3.6 cores before the cipher, the copies and pipevol's own code, in which no function exceeds 1%. Each reply also has to wake its client.
+So the target needs at least two writes in each message, and the only variant that came near it had a p50 of 2.1 ms.
