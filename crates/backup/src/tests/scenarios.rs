@@ -109,7 +109,7 @@ fn deletion_repacks_what_is_mostly_dead() {
     });
 }
 
-/// Without the copies out of sparse packs, the last restore downloads 5.6 times its data.
+/// Without the copies out of sparse packs, the last restore downloads 5.1 times its data.
 #[test]
 fn long_chain_of_random_changes_bounds_both_the_uploads_and_the_restore() {
     const BLOCK_COUNT: u64 = 1024;
