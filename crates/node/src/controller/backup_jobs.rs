@@ -16,7 +16,7 @@ use super::NodeContext;
 use super::background_client::{BackgroundClient, MemberResources, list_resources};
 use super::data_path::DataPath;
 
-/// For the whole process. A running job holds up to about 200 MiB outside the memory budget.
+/// For the whole process. A running job holds about 400 MiB outside the memory budget.
 static JOB_PERMITS: Semaphore = Semaphore::const_new(2);
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);

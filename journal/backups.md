@@ -1,0 +1,88 @@
+# Backups
+
+## Problem
+
+Three replicas do not survive a deleted volume or a lost site. The customer's random 4 KiB writes dirty every 2 MiB chunk within seconds, so a
+store of chunks would upload everything each time. [docs/backups.md](../docs/backups.md) and [docs/backup-format.md](../docs/backup-format.md) describe the result.
+
+## Format
+
+| Option | Result |
+|---|---|
+| Chunks that are named by their content | Not built. A change of 1% at random touches 99.4% of all 2 MiB chunks. |
+| A chain of deltas | Not built. A restore replays the chain, and a deletion must merge. |
+| One index for the volume | Not built. 4 TiB have 2^30 blocks. |
+| Packs, and an index for each region of 1 GiB | Chosen. Every operation holds a few regions, and an unchanged region costs one entry in the table. |
+
+An index names a block's pack, but no offset, and a pack lists its own blocks. So a deletion can replace a pack by a subset under the same key, while any
+restore reads it, and rewrites no index. The price is that a restore reads whole packs. A pack is also compressed as one frame, which ranged reads would forbid.
+
+Repacking does not help while an old backup still needs a pack. After 120 increments of 6%, a restore in the model test downloaded 5.1 times its data.
+An increment therefore copies one block for every six changed ones out of the packs that it uses least. That holds the restore below 2.6 times, and an increment below 1.2 times its changes.
+
+## The base of an increment
+
+Snapshot ids and names recur after a salvage or a recovery. A random number in the snapshot's record would not do either: a salvage keeps the record and may change the
+contents. So the identity is a hash that also covers the salvage count and the last lossy recovery. The target maps an identity to a backup, so the metadata has no record of backups, and none can be stale.
+
+## Deletion without a lock
+
+A lock in the bucket needs an expiry, and a paused holder outlives that. Deletion instead relies on one fact: a backup uses only its own objects and some of its base's,
+so an unused block never becomes used again. It reads only the indexes of the roots, so its cost does not grow with the length of a chain.
+
+The seeded test runs backups, restores and deletions at once, with kills, duplicate workers, failed requests and requests that take effect late. It found three bugs:
+
+| Seeds | Bug | Fix |
+|---|---|---|
+| 7 | A transient error was reported as damage. | Only a definite answer counts as damage. |
+| 55 | A late manifest brought a deleted backup back without its objects. | The worker checks the deletion mark again afterwards, and a manifest without a record is no base. |
+| 5437, 9097 | **A complete backup lost a pack.** | The table is written with `If-None-Match`. |
+
+I had assumed that no write needed a condition, since two workers write equivalent tables. They do not if one has lost its base snapshot and read everything. A paused worker then replaced
+the table with one that used the base's packs, which were gone. `paused_worker_does_not_replace_the_table_of_a_complete_backup` fails with that error if the condition is removed.
+The 60 seeds of the test suite had missed it, so run the soak after any change to the crate:
+
+```sh
+FIRST_SEED=1000 cargo test -p pipevol-backup -- --ignored fresh_seeds
+```
+
+## Jobs
+
+A job runs on the volume's controller node, as a client inside the process, so it needs no export or credential. It takes its reads and writes from the
+[copy budget](copy-budget.md). Its threads have nice 19, so on a host without idle CPU time a job is slow.
+
+A restore writes through an ordinary export, so that a lost write fails that export as it would a tenant's. The manager then replaces the export, and the job repeats
+everything after its last flush. A [metadata recovery](bugs/recovered-restore-deletes-volume.md) ends a restore's claim on its volume.
+
+`object_store` always gets explicit keys, and an HTTP client of ours, with the `ring` provider and no proxy. It never contacts an instance metadata address.
+
+## Figures
+
+`scripts/time-backups backups` and `scripts/time-backups scattered-backups --scattered-count 100000` gave these on one 32-core VM, with MinIO and the stores in
+memory, random data and encryption. Each is the median of three runs, with the range. The host delayed the VM in the first two.
+
+| Case | Result | Target |
+|---|---|---|
+| Increment after 1% of 2 GiB changed at random | Read 1.000%, uploaded 1.001%, in 0.16 s | At most 1.2%: met |
+| Full backup of 2 GiB | 4.1 s (4.0 to 6.4). A plain upload took 0.73 s, and reading the volume 0.47 s. | Twice the upload: **missed** |
+| Restore of 2 GiB | 7.0 s (4.6 to 14.2). A plain download took 0.38 s, and writing the volume with fio 3.2 s. | Twice the download: **missed** |
+| Write p99 at 80,000 writes/s, in two runs | 3.7 and 4.5 ms alone, 9.8 and 6.6 ms beside full backups | Under 2 ms: **missed**, also alone |
+| 100,000 scattered blocks in 4 TiB | Backup 4.2 s, an equal increment 5.1 s, and a restore of both 3.1 s | |
+| Peak memory of the controller node | 147 MiB (141 to 162) for those, and 482 MiB (443 to 549) for the full volume | Bounded |
+
+The plain transfers run at 3 to 5 GB/s over loopback, without signing their payloads. Nothing has been tuned, and no real network was tried. A backup's threads used
+about 4 CPU seconds for each GiB, half of it in the kernel, so eight of them are not the limit. The first suspects are the copy budget's target of 0.5 ms
+of queueing, and the page faults of a fresh buffer for each pack. At a load average of 100, the same backup took 18 s.
+
+I had estimated 200 MiB for a job, from eight packs in flight.
+
+## Not done
+
+- **Snapshot groups and schedules.** So there is no test yet of PostgreSQL on two volumes. `backup create` with several snapshots starts independent jobs.
+- A salvage during a job has a rule, but no test. The job rules are tested only with real processes, not in the manager's simulated fleet.
+- Verification and deletion run on the leading manager, outside any budget, and end with their request's leader.
+- A restore's volume does not move to another controller node.
+- The replicas report a job's traffic as tenant traffic to other controllers.
+- Only MinIO over HTTP and a local directory were tested: not Amazon, HTTPS or NFS.
+- A crash during a write to a directory can leave a temporary file, which nothing removes.
+- A chain of 1,000 backups is tested by counting requests in a model, not by measuring a process. A dense 4 TiB volume was not tried.
