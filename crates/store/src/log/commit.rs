@@ -78,12 +78,17 @@ async fn commit_to_journal(context: &Context, range: CommitRange) -> Result<bool
 /// Waits until at most `max_block_count` blocks of `range` need a copy in the journal.
 async fn plan_commit(context: &Context, range: CommitRange, max_block_count: u64) -> CommitPlan {
     let find_start = || context.log.borrow().find_copy_start(range, max_block_count);
+    let mut allocations = BTreeSet::new();
     if find_start().is_none() {
+        // The next commit may take these meanwhile, and this one must not rely on its syncs.
+        allocations = context.log.borrow().unsynced_allocations.clone();
         context.log.borrow_mut().writeback.start_group(context, WritebackScope::Data);
     }
     context.scheduler.wait_until(|| find_start().is_some()).await;
     let copy_start = find_start().expect("no task has run since the wait ended");
-    context.log.borrow_mut().build_plan(range, copy_start)
+    let log = &mut *context.log.borrow_mut();
+    log.unsynced_allocations.append(&mut allocations);
+    log.build_plan(range, copy_start)
 }
 
 async fn execute_plan(context: &Context, range: CommitRange, plan: CommitPlan) -> Result<bool> {

@@ -11,7 +11,7 @@ use crate::StoreOptions;
 use crate::disk::{DiskError, DiskOperation, DiskResult, FileId, FileInfo, FileKind};
 use crate::journal::format::MARKER_FILE_COUNT;
 use crate::journal::{BlockingDirectory, JOURNAL_KEY, Journal, JournalTuning};
-use crate::memory_disk::MemoryDisk;
+use crate::memory_disk::{MemoryDisk, PendingRequest};
 
 /// Returns whether the writes became durable.
 fn commit_blocks(driver: &mut Driver, blocks: std::ops::Range<u64>) -> bool {
@@ -139,6 +139,44 @@ fn marker_waits_for_the_syncs_of_the_preceding_commit() {
     driver.complete_requests();
     assert!(is_durable(&driver));
     assert_survives_power_loss(driver, 0..10);
+}
+
+/// The second commit is planned first, because the first one waits for its data. Both use a new segment.
+#[test]
+fn commit_does_not_leave_the_sync_of_a_new_segment_to_its_successor() {
+    let new_segment = FileId { kind: FileKind::Segment, number: 2 };
+    let mut driver = Driver::open_staging_store();
+    assert!((1..21).all(|block| commit_blocks(&mut driver, block..block + 1)));
+    driver.send_request(StoreRequest::SyncAll { tag: TAG }).unwrap();
+    driver.is_stalled =
+        |operation| is_store_change(operation) || matches!(operation, DiskOperation::SyncDirectory);
+    (21..31).for_each(|block| driver.apply_mutations([build_write(block, block)]));
+    assert!(!commit_blocks(&mut driver, 31..32));
+    let flushed = driver.store.get_state().position;
+    assert!(!commit_blocks(&mut driver, 32..33));
+
+    let is_delayed = |request: &mut PendingRequest| match &request.operation {
+        DiskOperation::Write { file, .. } => *file == new_segment,
+        operation => operation.is_sync(),
+    };
+    let delayed_requests = Vec::from_iter(driver.pending.extract_if(.., is_delayed));
+    driver.is_stalled = |operation| matches!(operation, DiskOperation::Write { file, .. } if file.kind == FileKind::Segment);
+    complete_round(&mut driver);
+    driver.complete_requests();
+    driver.run_for(Duration::from_millis(1));
+    let has_new_segment = |seed| {
+        let mut disk = driver.disk.clone();
+        disk.lose_power(&mut SmallRng::seed_from_u64(seed));
+        disk.list_files(KEY).iter().any(|info| info.file == new_segment && info.allocated_bytes > 0)
+    };
+    assert!(driver.store.get_progress().durable < flushed || (0..8).all(has_new_segment));
+
+    driver.pending.extend(delayed_requests);
+    driver.is_stalled = |_| false;
+    driver.complete_requests();
+    driver.run_for(Duration::from_millis(1));
+    assert!(is_durable(&driver));
+    assert_survives_power_loss(driver, 0..33);
 }
 
 #[test]
