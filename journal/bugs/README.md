@@ -77,6 +77,7 @@ A report also gives any smaller limits that its fix has left.
 - [A clone that met a full disk blocked its source](clone-waits-for-space.md)
 - [A request during a close discarded the last replies](close-discards-replies.md)
 - [A block that only an old snapshot had lost kept a restarted replica stale](collected-version-keeps-replica.md)
+- [A commit left the sync of its new segment to the next commit](commit-relies-on-later-sync.md)
 - [A copy of lost marks counted as a clean check](copied-lost-mark-permits-erasure.md)
 - [Two members on one host counted as two copies](copies-on-one-host.md)
 - [The daemons did not set `PR_SET_IO_FLUSHER`](daemons-not-io-flushers.md)

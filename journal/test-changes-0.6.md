@@ -1,0 +1,55 @@
+# Second reading of the test changes of 0.6.0
+
+This continues [the earlier reading](late-test-changes.md). A model that wrote none of the changes read each hunk from 36a77b4 to 06ecbb1 that changes or removes a line of a test,
+a checker, the simulator's faults and operator, the model or a test script. Every verdict comes from reading, unless it names a run. No change was looser without need.
+
+## Looser
+
+| Change | Verdict |
+|---|---|
+| 0252ba0 lets the simulator's operator delete orphans | Needed, as [an unknown orphan](bugs/recovery-overwrites-newer-replica.md) now blocks its disk by design. It acts only in the final wait, for a degraded volume with an accepted loss and an allowance for old data. It could hide a store that the recovery should have listed, which is how one such bug was found. `kept_replicas.rs` tests that listing. |
+| The promise check, and `replica_of_an_abandoned_history_rejoins_with_identical_data`, accept a loss after a recovery | Needed, as that replica is now kept. The promise check also accepts it after a recovery that gave up nothing, so it would not notice a needless retention. It still checks every read. |
+| 1b3c1bf runs `node confirm-host` in the promise check | Needed, and only for a wiped controller. The refusal without it has its own tests. |
+| 6849e25 and 036261b wait until the manager sees a node as down | The old tests were wrong: a drain has a target, and a removal is refused, while that node counts as up. The assertions are unchanged, and the first `node remove` of `fleet.rs` still runs at once. |
+| 2b4f046 lets a diff list a block whose bytes did not change | Right, and narrow: the checker must have seen two mutations with those bytes in that block. A missing block is still a violation. |
+| ef0b503 gives two tests of a forgotten eviction a replica of the previous release | Right, as the current release no longer reaches that state. A new test shows that. The fault now drops only the record copy, and the assertions are unchanged. |
+| ef0b503 counts two lost mutations instead of one | Right, but the operator's count now includes an empty trim. |
+| `closed_loop_client_gets_polling_and_never_waits` allows 1 s more after a queue shrinks | This follows the design, which remembers the deepest queue for two periods. A client that lowers its depth is batched for that long. |
+| 08e4a6d waits for the first takeover before the upgrade test detaches | It avoids a real limit: after an upgrade from 0.1.0 or 0.2.0, an export that is attached before that takeover fails too. That is an error and no wrong data, and no test covers that order now. |
+| The balancer's tests use higher loads | This follows the new thresholds. The expected moves are unchanged, and two new tests cover the thresholds. |
+
+## As strict, or stricter
+
+| Change | Verdict |
+|---|---|
+| 1b3c1bf, bf23eb6 and ef0b503 turn five expected failures into tests | Stricter. Two assertions now match "earlier host" instead of the advice, which other tests match. |
+| 3dce999 passes the expected failure for a block inside a repaired span | Stricter. A new expected failure covers the repaired block itself. |
+| 5a35d0d replaces the script for a removed disk with an end-to-end test | As strict. It keeps the change of mounts and adds `disk add`. Its disk has no volume. |
+| 5a4358b waits until a paused node has stopped | Stricter, as the fault has begun when the call returns. |
+| fca5eb2 ends a full disk when the disk is replaced | As strict. No checker changed, and they already took that fault for ended. |
+| 835f01e also damages the segment's copy of the last flush | As strict. An intact copy there served the right data. |
+| d96cfd4 tries 20 crash times instead of 12 | As strict. It keeps the first 12, and still requires its path. |
+| `answer_to_an_earlier_ping_confirms_no_read` also runs with one shard | Stricter. |
+| The checkers treat `Flushed` as a store's answer, a diff as a read, and a repair by runs of blocks | As strict. |
+| Each seed checks all diffs, one in four has mixed versions, and one in two resizes its rings | Stricter. |
+| The model gains the removal barrier | As strict. No invariant changed, and the new weakness must have a counterexample. `have_continuity` is the old expression. |
+| `scripts/check-mutations` follows the moved code, and gains `accept-earlier-flush` | Each mutation breaks the same rule as before. All 32 patterns match, which was run. The mutations were not. |
+| The write batcher's tests halve the allowed batches | Stricter. The rate of 160,000 moved to a test that allows 5,333 batches/s instead of 6,667. |
+| Moved helper functions and tests, new fields and new parameters | No expected value changed. |
+
+## The new mechanisms
+
+The same model read these for a lost flush, a stale read or a wrong erasure from plain use or one fault. It found one bug.
+Its suspicions are among the [untried leads](untried-leads.md#the-mechanisms-of-060).
+
+| Mechanism | What was checked | Result |
+|---|---|---|
+| The shared device flush | `ext4_sync_file` and `jbd2_trans_will_send_data_barrier`, in excerpts of several kernel versions | The proxy takes the same path as a file without a new transaction, also without a journal, with `nobarrier` and after a shutdown. A stacked device gets the same flush from either. |
+| | Extent conversion, holes and new files, from pipevol's code and knowledge of ext4 | Each changes the recorded layout, and a newly opened file has none. 1cdaceb has closed the gap for a write that extends its file. |
+| Overlapping commits | The order of markers, the fallbacks, and the files that each commit syncs | [One commit could rely on the next one's sync](bugs/commit-relies-on-later-sync.md). That is fixed. |
+| `Flush` and one shard's round | Late answers, new members, and a read that shares the round | A round closes before its message is sent, and the controller refuses a round that the link has not carried. |
+| The growing ring | A crash between a change of the file and of the ring, and a chunk in use | New chunks are zero, and a lease keeps a chunk while any request refers to it. |
+| The erasure guard | A removal after one member was read | That needs an unusable disk, whose permit the manager drops at once. |
+| A stopping replica | All members stop together | It stays a required member until its eviction is committed, and a stopping member counts as no survivor. |
+| The removal barrier | The order of the record copy and the trim, also after a reconnect, and 0.5.0's validation of an empty trim | The copy comes first, and 0.5.0 accepts the trim. |
+| Deletion of backups | Pins, roots, overlapping collections, and a repacked object under a restore | A repacked object keeps every block of each root, and a directory target syncs its writes. |
