@@ -30,6 +30,8 @@ const PEAK_RATE_DECAY_TIME: Duration = Duration::from_secs(2);
 /// With this part of a resource's copies, a controller node cannot mistake the others' for ambient delay.
 const DOMINANT_COPY_FRACTION: f64 = 0.7;
 const MAX_AMBIENT_DELAY: Duration = Duration::from_millis(25);
+/// Tenants are judged by their tail latency, and a copy's bursts hardly move the median.
+const PING_PERCENTILE: usize = 85;
 /// Bounds the memory of an interval in which no transfer completes.
 const MAX_PING_COUNT: usize = 256;
 
@@ -152,8 +154,8 @@ impl Window {
             Resource::Disk(_) => latency,
             Resource::Link(_) if interval.round_trips.is_empty() => return,
             Resource::Link(_) => {
-                let median_index = interval.round_trips.len() / 2;
-                *interval.round_trips.select_nth_unstable(median_index).1
+                let index = interval.round_trips.len() * PING_PERCENTILE / 100;
+                *interval.round_trips.select_nth_unstable(index).1
             }
         };
         let interval = std::mem::replace(interval, Interval::new(now));
@@ -168,9 +170,11 @@ impl Window {
         let elapsed = now - interval.started_at;
         self.peak_rate = (self.peak_rate * (-elapsed.div_duration_f64(PEAK_RATE_DECAY_TIME)).exp())
             .max(interval.transferred_bytes as f64 / elapsed.as_secs_f64());
-        let floor_bytes = self.compute_floor_bytes(now, latency, target_delay);
+        let floor_bytes = self.compute_floor_bytes(now, latency);
         self.is_at_floor = limit_bytes < floor_bytes;
-        self.limit_bytes = limit_bytes.max(floor_bytes).min(MAX_WINDOW_BYTES);
+        // The resource has recently passed this many bytes in half of the target, so they cannot exceed it.
+        let harmless_bytes = self.peak_rate * target_delay.as_secs_f64() / 2.0;
+        self.limit_bytes = limit_bytes.max(floor_bytes).max(harmless_bytes).min(MAX_WINDOW_BYTES);
     }
 
     /// Returns the part of `probe_latency` that a smaller window would remove, and its target.
@@ -192,15 +196,13 @@ impl Window {
         (delay.saturating_sub(self.ambient_delay), target_delay.max(tuning.min_target_delay))
     }
 
-    fn compute_floor_bytes(&self, now: Instant, latency: Duration, target_delay: Duration) -> f64 {
+    fn compute_floor_bytes(&self, now: Instant, latency: Duration) -> f64 {
         let floors = [
             (
                 self.get_tenant_rate(now) * TENANT_RATE_FRACTION,
                 latency.min(MAX_TENANT_FLOOR_LATENCY),
             ),
             (MIN_RATE, latency.min(MAX_CONSTANT_FLOOR_LATENCY)),
-            // The resource has recently passed this many bytes within the target, so they cannot exceed it.
-            (self.peak_rate, target_delay),
         ];
         floors
             .map(|(rate, time)| rate * time.as_secs_f64())

@@ -11,8 +11,20 @@ use std::time::{Duration, Instant};
 const ADMISSION_PERIOD: Duration = Duration::from_millis(8);
 const MAX_IDLE_TIME: Duration = Duration::from_millis(50);
 
+/// A target that has only paused catches up by itself within this time.
+const MIN_LAG_DURATION: Duration = Duration::from_millis(300);
+/// A lag continues across shorter gaps, which the pauses themselves cause.
+const MAX_LAG_GAP: Duration = Duration::from_millis(50);
+
+#[derive(Default)]
+pub(super) struct TargetThrottle {
+    state: State,
+    /// The start and the latest instant of the current lag.
+    lag_period: Option<(Instant, Instant)>,
+}
+
 #[derive(Clone, Copy, Default)]
-pub(super) enum TargetThrottle {
+enum State {
     #[default]
     Inactive,
     Admitting {
@@ -30,28 +42,32 @@ pub(super) enum TargetThrottle {
 impl TargetThrottle {
     /// `has_lag`: a target makes progress, and is far behind the members.
     pub fn update_state(&mut self, now: Instant, has_lag: bool, has_uncommitted_writes: bool) {
-        *self = match *self {
-            Self::Admitting { until } if now < until => *self,
-            _ if !has_lag => Self::Inactive,
-            Self::Inactive | Self::Admitting { .. } => Self::Draining { since: now },
-            Self::Idle { until } if until <= now => {
-                Self::Admitting { until: now + ADMISSION_PERIOD }
+        let current_period = self.lag_period.filter(|(_, end)| now < *end + MAX_LAG_GAP);
+        let lag_start = current_period.map_or(now, |(start, _)| start);
+        self.lag_period = if has_lag { Some((lag_start, now)) } else { current_period };
+        let has_lag = has_lag && lag_start + MIN_LAG_DURATION <= now;
+        self.state = match self.state {
+            State::Admitting { until } if now < until => self.state,
+            _ if !has_lag => State::Inactive,
+            State::Inactive | State::Admitting { .. } => State::Draining { since: now },
+            State::Idle { until } if until <= now => {
+                State::Admitting { until: now + ADMISSION_PERIOD }
             }
             state => state,
         };
-        if let Self::Draining { since } = *self
+        if let State::Draining { since } = self.state
             && !has_uncommitted_writes
         {
             let busy_time = ADMISSION_PERIOD + (now - since);
-            *self = Self::Idle { until: now + MAX_IDLE_TIME.min(busy_time / 2) };
+            self.state = State::Idle { until: now + MAX_IDLE_TIME.min(busy_time / 2) };
         }
     }
 
     pub fn is_paused(&self) -> bool {
-        matches!(self, Self::Draining { .. } | Self::Idle { .. })
+        matches!(self.state, State::Draining { .. } | State::Idle { .. })
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
-        if let Self::Idle { until } = *self { Some(until) } else { None }
+        if let State::Idle { until } = self.state { Some(until) } else { None }
     }
 }
