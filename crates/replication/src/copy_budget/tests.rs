@@ -25,6 +25,8 @@ struct Scenario {
     tenant_queue_depth: usize,
     /// Otherwise the replica node has protocol 5, and the first controller counts the tenant's bytes.
     has_load_reports: bool,
+    /// Added to the round trip for 0.7 s, shortly after the start.
+    temporary_delay: Duration,
 }
 
 const GIGABIT_LINK: Scenario = Scenario {
@@ -34,6 +36,7 @@ const GIGABIT_LINK: Scenario = Scenario {
     accounts_per_controller: 2,
     tenant_queue_depth: 0,
     has_load_reports: true,
+    temporary_delay: Duration::ZERO,
 };
 
 struct Link {
@@ -80,8 +83,10 @@ fn run_scenario(scenario: &Scenario) -> (f64, Duration) {
                 link.send_packet(now, Packet::Transfer { account_index, bytes }, bytes);
             }
         }
+        let is_delayed = (100..800).contains(&(now - start).as_millis());
+        link.round_trip = round_trip + scenario.temporary_delay * u32::from(is_delayed);
         let (packet, sent_at, completed_at) = link.packets.pop_front().unwrap();
-        now = completed_at;
+        now = now.max(completed_at);
         match packet {
             Packet::Transfer { account_index, bytes } => {
                 accounts[account_index].finish_transfer(now, &LINK, bytes, Some(now - sent_at));
@@ -140,6 +145,13 @@ fn copies_fill_a_link_and_keep_its_queue_short() {
              of {link_mib_per_second} MiB/s, with a delay of {max_delay:?}"
         );
     }
+}
+
+#[test]
+fn queue_does_not_replace_an_ambient_delay_that_has_ended() {
+    let temporary_delay = Duration::from_millis(10);
+    let (fraction, max_delay) = run_scenario(&Scenario { temporary_delay, ..GIGABIT_LINK });
+    assert!(fraction > 0.9 && max_delay < Duration::from_millis(2), "{fraction}, {max_delay:?}");
 }
 
 #[test]

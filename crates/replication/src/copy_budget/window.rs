@@ -30,6 +30,10 @@ const PEAK_RATE_DECAY_TIME: Duration = Duration::from_secs(2);
 /// With this part of a resource's copies, a controller node cannot mistake the others' for ambient delay.
 const DOMINANT_COPY_FRACTION: f64 = 0.7;
 const MAX_AMBIENT_DELAY: Duration = Duration::from_millis(25);
+/// The window's own queue would replace an ambient delay that has ended, so that is measured again this often.
+const AMBIENT_DELAY_LIFETIME: Duration = Duration::from_secs(1);
+/// The first interval at the floor drains the queue, and the second measures what remains.
+const DRAIN_INTERVAL_COUNT: u8 = 2;
 /// Tenants are judged by their tail latency, and a copy's bursts hardly move the median.
 const PING_PERCENTILE: usize = 85;
 /// Bounds the memory of an interval in which no transfer completes.
@@ -86,12 +90,16 @@ pub(super) struct Window {
     pub account_count: u64,
     resource: Resource,
     limit_bytes: f64,
+    floor_bytes: f64,
     is_at_floor: bool,
+    /// For this many intervals, `floor_bytes` replaces `limit_bytes`.
+    drain_interval_count: u8,
     interval: Interval,
     /// The lowest probe latency. The probes are the pings of a link, and the transfers of a disk.
     base_latency: Duration,
     /// The delay above `base_latency` that remains at the floor, such as waits for a core.
     ambient_delay: Duration,
+    ambient_delay_measured_at: Instant,
     /// In bytes per second.
     peak_rate: f64,
     /// Of this controller node alone.
@@ -114,10 +122,13 @@ impl Window {
             account_count: 0,
             resource,
             limit_bytes: get_tuning(resource).initial_bytes,
+            floor_bytes: MIN_WINDOW_BYTES,
             is_at_floor: false,
+            drain_interval_count: 0,
             interval: Interval::new(now),
             base_latency: Duration::MAX,
             ambient_delay: Duration::ZERO,
+            ambient_delay_measured_at: now,
             peak_rate: 0.0,
             tenant_rate: MeanRate::default(),
             copy_rate: MeanRate::default(),
@@ -127,7 +138,9 @@ impl Window {
 
     /// Returns the positive share of an account that has `inflight_bytes`, and a further transfer to start.
     pub fn request_share(&mut self, inflight_bytes: u64) -> u64 {
-        let share_bytes = (self.limit_bytes as u64).div_ceil(self.account_count);
+        let limit_bytes =
+            if self.drain_interval_count > 0 { self.floor_bytes } else { self.limit_bytes };
+        let share_bytes = (limit_bytes as u64).div_ceil(self.account_count);
         self.interval.has_refused_transfer |= inflight_bytes >= share_bytes;
         share_bytes
     }
@@ -159,7 +172,25 @@ impl Window {
             }
         };
         let interval = std::mem::replace(interval, Interval::new(now));
-        let (delay, target_delay) = self.measure_delay(now, probe_latency);
+        self.base_latency = self.base_latency.min(probe_latency);
+        let delay = probe_latency - self.base_latency;
+        let was_draining = self.drain_interval_count > 0;
+        self.update_ambient_delay(now, delay);
+        if !was_draining {
+            self.resize_window(now, &interval, latency, delay.saturating_sub(self.ambient_delay));
+        }
+    }
+
+    /// `delay` is the part of the transfers' mean `latency` that a smaller window would remove.
+    fn resize_window(
+        &mut self,
+        now: Instant,
+        interval: &Interval,
+        latency: Duration,
+        delay: Duration,
+    ) {
+        let target_delay = (self.base_latency / 2 + self.ambient_delay / 4)
+            .max(get_tuning(self.resource).min_target_delay);
         let mut factor = (latency.saturating_sub(delay) + target_delay).div_duration_f64(latency);
         if delay < target_delay / 2 {
             factor = factor.max(MIN_GROWTH_FACTOR);
@@ -170,30 +201,32 @@ impl Window {
         let elapsed = now - interval.started_at;
         self.peak_rate = (self.peak_rate * (-elapsed.div_duration_f64(PEAK_RATE_DECAY_TIME)).exp())
             .max(interval.transferred_bytes as f64 / elapsed.as_secs_f64());
-        let floor_bytes = self.compute_floor_bytes(now, latency);
-        self.is_at_floor = limit_bytes < floor_bytes;
+        self.floor_bytes = self.compute_floor_bytes(now, latency).min(MAX_WINDOW_BYTES);
+        self.is_at_floor = limit_bytes < self.floor_bytes;
         // The resource has recently passed this many bytes in half of the target, so they cannot exceed it.
         let harmless_bytes = self.peak_rate * target_delay.as_secs_f64() / 2.0;
-        self.limit_bytes = limit_bytes.max(floor_bytes).max(harmless_bytes).min(MAX_WINDOW_BYTES);
+        self.limit_bytes =
+            limit_bytes.max(self.floor_bytes).max(harmless_bytes).min(MAX_WINDOW_BYTES);
     }
 
-    /// Returns the part of `probe_latency` that a smaller window would remove, and its target.
-    fn measure_delay(&mut self, now: Instant, probe_latency: Duration) -> (Duration, Duration) {
+    fn update_ambient_delay(&mut self, now: Instant, delay: Duration) {
         let tuning = get_tuning(self.resource);
-        self.base_latency = self.base_latency.min(probe_latency);
-        let delay = probe_latency - self.base_latency;
-        if self.is_at_floor {
-            let is_shared = self
-                .get_reported_load(now)
+        if self.is_at_floor || self.drain_interval_count == 1 {
+            let is_shared = (self.get_reported_load(now))
                 .is_some_and(|(_, own_fraction)| own_fraction < DOMINANT_COPY_FRACTION);
             let max_delay =
                 if is_shared { tuning.max_shared_ambient_delay } else { MAX_AMBIENT_DELAY };
-            self.ambient_delay = delay.min(max_delay);
+            (self.ambient_delay, self.ambient_delay_measured_at) = (delay.min(max_delay), now);
         } else {
             self.ambient_delay -= self.ambient_delay.saturating_sub(delay) / 8;
         }
-        let target_delay = self.base_latency / 2 + self.ambient_delay / 4;
-        (delay.saturating_sub(self.ambient_delay), target_delay.max(tuning.min_target_delay))
+        let is_outdated = self.ambient_delay > tuning.min_target_delay
+            && self.ambient_delay_measured_at + AMBIENT_DELAY_LIFETIME <= now;
+        self.is_at_floor = false;
+        self.drain_interval_count = match self.drain_interval_count {
+            0 if is_outdated => DRAIN_INTERVAL_COUNT,
+            count => count.saturating_sub(1),
+        };
     }
 
     fn compute_floor_bytes(&self, now: Instant, latency: Duration) -> f64 {
