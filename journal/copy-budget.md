@@ -2,5 +2,115 @@
 
 ## Problem
 
-[The fleet test](fleet-repair.md) used 4 to 25% of its links for repair, while on one machine a rebuild could raise a neighbor's p50
-from 0.4 to 20 ms. Both came from counts: a shard had one copy of 256 KiB in flight beside a client, and nine without one.
+[The fleet test](fleet-repair.md) used 4 to 25% of its links for repair. On one machine, the same code could fill a link's queue and raise a
+neighbor's p50 from 0.6 to 20 ms. Both came from counts and intervals that each shard applied by itself:
+
+| Rule of 0.5.0 | Effect |
+|---|---|
+| Beside a client of the same shard, read 256 KiB, write it, and only then read again | The round trip set the rate: 42 to 50 MiB/s on a link of 148 MiB/s, and 3 to 8 MiB/s behind a tenant's queue |
+| Without such a client, keep nine of those copies in flight | Four idle volumes put 20 ms of queue in front of every other volume on the target |
+| Read from the first member | One link and one disk did all the reading |
+| Check 1 MiB in 10 ms before an erasure, on every member | 198 MiB/s on any hardware, and four bytes read for each one rebuilt |
+| Only the members pace a client | One that fills their links fills the target's too. Each copied byte added to the lag, and the attempt ended at 64 MiB. |
+
+## Options
+
+These were decided on paper, apart from the ones with numbers further down.
+
+| Option | Verdict |
+|---|---|
+| A configured rate | Wrong for most links and most hours, and an option is no default. |
+| A token bucket whose rate follows the latency | A queue integrates the rate's error, so this is harder to keep stable than a window. It also needs timers of 100 µs, and a bound on the bytes in flight anyway. |
+| The replica node grants credits | One true owner for each link and disk. But a replica of protocol 5 grants nothing, so a second mechanism would be needed, and a replica cannot see the queue in front of its own link. |
+| A window of peak rate times shortest latency, as in BBR | A disk's mean latency can be several times its shortest. The window would shrink at each step. |
+| Let copies add a quarter to the latency without them | That gives a fifth of any saturated resource, without knowing its capacity. But each controller takes the others' queue for its base, and with more than five the sum has no bound. |
+| One pool of bytes that jobs wait for | Shards run on several threads, so the pool would need wakers. Equal shares need none. |
+| **A window for each link and disk on the controller node, sized by queueing delay, with a floor from the replica node's report** | Chosen. |
+
+## Design
+
+`CopyBudget` belongs to the controller node, and has a `Window` for each resource in use. A job holds a `CopyAccount`, which gets an equal share
+of each window that it uses, and may always have one transfer in flight. A transfer has a quarter of the share, from 16 to 256 KiB.
+
+Every 10 ms, or every two latencies, a window is multiplied by `(latency - delay + target) / latency`. Controllers that share a link all
+aim at the same queue, so they need not know of each other. A link's `delay` comes from pings, which pass the same sockets and event loops as a tenant's write and
+no disk. A disk's comes from the transfers themselves.
+
+The floor is a third of the tenants' rate on that resource. On a saturated one that is a quarter of the capacity, which leaves a margin above the required fifth.
+A replica node of protocol 6 reports the rates of all tenants and all copies (`Response::Load`), and each controller takes the fraction of the floor that
+equals its fraction of the copies. With protocol 5, a controller counts only its own tenants.
+
+A floor alone does not help a client's own rebuild, because the members do not feel the copy. `TargetThrottle` lets the members idle for up to a third of the time
+while the target makes progress and has lagged by 4 MiB for 300 ms. I first meant to admit writes at the target's rate, but then a throttled replica that was
+evicted for its slowness would slow its volume again. Pausing for the copy's own time on the link fails too: the members' queues
+are longer than such a pause, so their links never idle and the client loses nothing.
+
+RESULTS
+
+## What went wrong on the way
+
+1. **The shortest round trip is not the base.** In the simulator I raised a link's round trip from 0.2 to 3.2 ms after it had opened. The window took the 3 ms for its own
+   queue, and the copy fell to 36 of 156 MiB/s. Delay that remains at the floor now counts as *ambient*, and is tolerated up to 25 ms. Beside other controllers' copies the
+   limit is 2 ms, because each would take the others' queue for ambient.
+2. **Ambient delay latched.** When it ended, the window grew until its own queue had replaced it: 0.7 s of 10 ms left 15 ms of queue without end in the link model.
+   A window with ambient delay now drops to its floor for two intervals each second, and measures again.
+3. **The window's own traffic passed for ambient delay.** A window never shrinks below what the resource recently passed in the target time, which protects it from noise.
+   I first counted that as the floor, and three links that share one shard thread then raised each other's targets. The tenant's p99 was 5.7 ms on loopback. See the table below.
+4. **The throttle fired on pauses.** At 80,000 writes/s, 4 MiB are 13 ms, and a target on tmpfs pauses that long. One run had a p99 of 55 ms, against 8 ms with a threshold
+   of 32 MiB. Hence the 300 ms.
+5. **Overlapping chunks ended a sample early.** The check of a returning target stopped when any chunks had covered 16 MiB, while an earlier one had yet to report
+   its difference. An existing test caught it only after another change had shifted the random choices.
+6. **Reading one member was first enough to erase a stale copy.** The gate had always needed only one complete member, but in practice the check had read them all. See the next section.
+
+Single runs beside 2,000 writes/s on tmpfs, on a busy 32-core VM with the cluster at real-time priority. The switches are in `experiments/copy-budget-switches.patch`,
+whose first lines give its base commit and command.
+
+| Target; percentile of pings | Lower bound from the peak rate | Versions in a copy; in a scan | MiB/s | p50; p99, ms |
+|---|---|---|---|---|
+| 0.5 ms; 50 | Whole target, counted as the floor | 64; 2,048 | 729 | 1.07; 18.6 |
+| 0.5 ms; 50 | Half | 64; 2,048 | 1,935 | 1.00; 2.64 |
+| 0.5 ms; 50 | None | 64; 2,048 | 1,484 | 0.89; 2.81 |
+| 0.25 ms; 50 | None | 64; 2,048 | 1,039 | 0.66; 2.10 |
+| 0.25 ms; 50 | None | 32; 512 | 966 | 0.69; 1.66 |
+| 0.5 ms; 85 | None | 64; 2,048 | 1,267 | 0.80; 2.16 |
+| **0.5 ms; 85** | **Half** | **64; 2,048** | 1,478, 1,404 | 0.78, 0.85; 2.06, 2.27 |
+| 0.5 ms; 85 | Half | 64; 512 | 1,566, 1,322 | 0.82, 0.85; 1.95, 1.99 |
+| 0.4 ms; 85 | Half | 32; 512 | 1,059, 980 | 0.77, 0.75; 8.96, 2.35 |
+
+At normal priority, with a load average of 87, the first three rows gave 878, 687 and 403 MiB/s, and an earlier run of 0.5.0 gave 305. So the bound from the peak rate stays. Shorter
+scans gain 0.1 to 0.3 ms, but a returning replica scans one chunk for each round trip, so they would slow its catch-up on a distant link.
+
+## Reading less before an erasure
+
+| Case | Bytes read for each one rebuilt, before | Now |
+|---|---|---|
+| A dead replica is replaced | 4: the copy, and three members | 2: the copy, half on each source, and the new member |
+| A member is drained or moved | 5: the copy, and four members | 4: the copy, and the three that stay |
+| A stale replica that is reachable is erased | 3 for the check | 3 |
+
+The first case erases nothing. The dead replica only leaves the placement, and the manager gives a store on an unusable disk no permit. If it returns, it is placed
+again and all members are read, as before. The status therefore has `is_removable` beside `is_erasable`. If the replica is still placed 10 s after the short check, because
+the manager reaches it or is of 0.5.0, the full check follows. A member that is not read still lists its index, and any sign of damage in a range makes the check read all
+of them there. What is given up is an early scrub of the two old members: the half of each that the copy did not read waits for the periodic one.
+
+A drain could reach 3 if the copy's reads counted as evidence for their source. They do not yet, because they may come from the page cache and use cached index pages.
+
+## The structure
+
+`chunk.rs` ran five modes through one function. The loop (`chunk/mod.rs`) now knows only scans, corrections and copies. `RebuildPlanner` and `CheckPlanner` each own the state of
+their kind of round, and return a `Plan`. `scan.rs` has the operations on one scan, and `comparison.rs` those between scans.
+
+A check used to have one scan in flight, because only its reply showed where the next must start. The traversal now predicts that from the density of the last one.
+
+## What remains
+
+- **The manager's repair rules** can count time without progress from `ReplicaStatistics::rebuild_progress_bytes`, in every report of a rebuilding replica. It is the highest cursor of the copy plus
+  that of the target's check, so an attempt that repeats lost work does not raise it. Keep its maximum for each placement: it is 0 between attempts and from a controller of 0.5.0, and restarts if the target is emptied.
+  It counts the volume's range, so it jumps over holes. It also stands still while a resumed attempt catches up below its old cursor. If that must count, accept a rise of `copied_bytes` within an attempt that has not failed.
+- **Admission** can be generous, since the budget now protects the tenants. Each stream still has 16 KiB in flight, which is 0.13 ms on 1 Gbit/s. A copy reads about equally from its sources, so charge each half.
+- **Learners** must not be waited for. `throttle_writes` looks at `Role::Target`, so give a learner another role, or it will cost a saturating client up to a third of its rate.
+- **The slow-member detector** can use the pings of a copy, which come every 2 ms. It should allow a source the budget's target delay.
+- **Backups** read through an export, so they count as tenants and raise the floors. To charge one, run its reads as a job of the shard, with a `JobBudget`.
+- A controller's own link has no window. Its queue shows in every ping, so copies yield to it, but their floor follows only the tenants on the replica's node.
+- The windows' bytes, at most 8 MiB for each link and as much again that waits for the target, are not charged to the node's memory budget.
+- A store's checkpoints and merges keep their own `MaintenanceBudget`.

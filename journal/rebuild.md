@@ -52,7 +52,7 @@ A rebuild asked each target to discard a damaged store in its first `Open`. With
 and one block damaged on both members, that erased the only intact copy. The first open now discards nothing. After a refusal
 for damage, the erasure guard reads the members, as it does for a stale replica on a full disk.
 
-The cost is time at reduced redundancy: the check reads about 100 MiB/s per shard before the copy starts. If the members have lost
+The cost is time at reduced redundancy: the check reads every member before the copy starts. If the members have lost
 a block, the store is kept, and the volume stays degraded until that block is written again or the replica is replaced. Renaming the
 directory would let the rebuild start at once, but needs twice the space, and a rule for deleting the old one.
 
