@@ -30,7 +30,7 @@ const PEAK_RATE_DECAY_TIME: Duration = Duration::from_secs(2);
 /// With this part of a resource's copies, a controller node cannot mistake the others' for ambient delay.
 const DOMINANT_COPY_FRACTION: f64 = 0.7;
 const MAX_AMBIENT_DELAY: Duration = Duration::from_millis(25);
-/// The window's own queue would replace an ambient delay that has ended, so that is measured again this often.
+/// Only an empty queue shows the ambient delay, so a window that meets any delay drains this often.
 const AMBIENT_DELAY_LIFETIME: Duration = Duration::from_secs(1);
 /// The first interval at the floor drains the queue, and the second measures what remains.
 const DRAIN_INTERVAL_COUNT: u8 = 2;
@@ -99,7 +99,7 @@ pub(super) struct Window {
     base_latency: Duration,
     /// The delay above `base_latency` that remains at the floor, such as waits for a core.
     ambient_delay: Duration,
-    ambient_delay_measured_at: Instant,
+    ambient_delay_expires_at: Instant,
     /// In bytes per second.
     peak_rate: f64,
     /// Of this controller node alone.
@@ -128,7 +128,7 @@ impl Window {
             interval: Interval::new(now),
             base_latency: Duration::MAX,
             ambient_delay: Duration::ZERO,
-            ambient_delay_measured_at: now,
+            ambient_delay_expires_at: now,
             peak_rate: 0.0,
             tenant_rate: MeanRate::default(),
             copy_rate: MeanRate::default(),
@@ -211,18 +211,21 @@ impl Window {
 
     fn update_ambient_delay(&mut self, now: Instant, delay: Duration) {
         let tuning = get_tuning(self.resource);
-        if self.is_at_floor || self.drain_interval_count == 1 {
-            let is_shared = (self.get_reported_load(now))
-                .is_some_and(|(_, own_fraction)| own_fraction < DOMINANT_COPY_FRACTION);
+        let is_shared = (self.get_reported_load(now))
+            .is_some_and(|(_, own_fraction)| own_fraction < DOMINANT_COPY_FRACTION);
+        if std::mem::take(&mut self.is_at_floor) || self.drain_interval_count == 1 {
             let max_delay =
                 if is_shared { tuning.max_shared_ambient_delay } else { MAX_AMBIENT_DELAY };
-            (self.ambient_delay, self.ambient_delay_measured_at) = (delay.min(max_delay), now);
+            self.ambient_delay = delay.min(max_delay);
+            self.ambient_delay_expires_at = now + AMBIENT_DELAY_LIFETIME;
         } else {
             self.ambient_delay -= self.ambient_delay.saturating_sub(delay) / 8;
         }
-        let is_outdated = self.ambient_delay > tuning.min_target_delay
-            && self.ambient_delay_measured_at + AMBIENT_DELAY_LIFETIME <= now;
-        self.is_at_floor = false;
+        // Draining shows nothing new while other controllers keep the queue.
+        let relevant_delay =
+            if is_shared { self.ambient_delay } else { self.ambient_delay.max(delay) };
+        let is_outdated =
+            relevant_delay > tuning.min_target_delay && self.ambient_delay_expires_at <= now;
         self.drain_interval_count = match self.drain_interval_count {
             0 if is_outdated => DRAIN_INTERVAL_COUNT,
             count => count.saturating_sub(1),
