@@ -45,7 +45,41 @@ while the target makes progress and has lagged by 4 MiB for 300 ms. I first mean
 evicted for its slowness would slow its volume again. Pausing for the copy's own time on the link fails too: the members' queues
 are longer than such a pause, so their links never idle and the client loses nothing.
 
-RESULTS
+## Results
+
+`scripts/time-rebuilds` ran three times for each version on an idle 32-core VM, alternately with 0.5.0 in the first version's cases, and in those that only the second has. Several cases ran at once, which raises their p99 also before the rebuild.
+*First* is the budget with the median of the pings. *Second* has the 85th percentile, cheaper comparisons, and corrections 2 to 4 of the next section. It also has other changes to the event loops, and ran on
+another VM of that kind, so the two columns do not isolate the tuning. Cells give the range of MiB/s, and then of the tenant's p99 in ms.
+
+| Case | Limit, MiB/s | 0.5.0 | First | Second |
+|---|---|---|---|---|
+| Tenant fills 1 Gbit/s, writing to 64 MiB | 117 | 3–8 | 29–31 | 29–30 |
+| The same, uniform over 2 GiB | 117 | 3–4 | 26–29 | 27–29 |
+| Its writes/s, of 30,300 | | 30,200–30,300 | 23,100–26,000 | 23,000–24,000 |
+| Another volume's tenant fills the link | 117 | 43–44 | 45–58 | 42–45 |
+| Four rebuilds beside a neighbor, whose p99 was 2.4–4.3 before (once 9.9) | 117 | 116–117; 30–31 | 116; 6.0–7.4 | 112–116; 4.6–10.7 |
+| That neighbor's p50, from 0.6 ms | | 20 | 1.9–2.2 | 1.7–2.0 |
+| Round trip of about 2.5 ms | 148 | 42–50 | 130–132 | 87–98 |
+| tmpfs, fresh, 2,000 writes/s | 3,570 | 496–548; 2.0–2.3 | 1,350–1,363; 5.6–5.8 | 671–897; 3.7 |
+| tmpfs, aged | 3,570 | 390–435; 2.1–3.1 | | 526–619; 3.1–3.5 |
+| tmpfs, 80,000 writes/s, whose p99 was 4.5–5.4 before | 3,570 | 551–565; 3.6–3.7 (once 76; 88) | | 959–1,068; 6.5–7.2 |
+| ext4, fresh, all nodes on one disk | 1,070 | 152–264; 2.4–8.5 | | 314–378; 3.8–4.9 |
+| ext4, aged | 440 | 192–214; 1.8–1.9 | 360–426; 2.4–2.5 | 201–283; 3.0–8.5 |
+| Check, tmpfs, fresh | | 198; 1.8–1.9 | 3,215–3,341; 2.4–3.9 | 2,930–3,098; 3.2–4.3 |
+| Check, tmpfs, aged | | 198; 2.5–3.0 | | 1,148–1,291; 4.7–5.4 |
+| Check, ext4, fresh | 730 | 198; 1.8–2.7 | | 326–425; 2.6–3.0 |
+| Check, ext4, aged | 185 | 149–184; 1.9–2.3 | 202–211; 2.0–2.5 | 208–229; 3.0–4.1 |
+
+fio wrote 2,118 and read 2,179 MiB/s on that disk, and read 554 MiB/s in random blocks of 4 KiB. A copy reads and writes it, and the check of a drain reads three replicas.
+The first version restarted the rebuild in two of its six saturated runs, for a cause that was not recorded. The second did in none.
+
+The second version lost a third of its rate on the distant link, because jitter alone put the 85th percentile above the target, and ambient delay was measured only at the floor. A window
+now drains as soon as it meets delay. One run on a busy VM then gave 137 MiB/s.
+
+**Not met:** half of a loopback hop, or of the fresh ext4 disk, with a p99 under 2 ms. On loopback the shard's thread is the link. It receives, hashes and sends each copied block, and the tenant's
+writes wait for those turns, so rate and tail trade against each other: see the next table, whose best point is 1,566 MiB/s at 1.95 ms. Before the cheaper comparisons, that thread spent 1.4 s on each GiB, and the
+target 3.3 s, most of it in the allocation of tmpfs pages. The next steps are to move the hashing and the comparison of scans to another task, or to let the target read from the sources directly, and to keep copies out of
+the target's staging ring. A check also raises the p99 on tmpfs, because its window follows only the disk's target of 2 ms while its reads run on the replica's event loop.
 
 ## What went wrong on the way
 
@@ -53,7 +87,7 @@ RESULTS
    queue, and the copy fell to 36 of 156 MiB/s. Delay that remains at the floor now counts as *ambient*, and is tolerated up to 25 ms. Beside other controllers' copies the
    limit is 2 ms, because each would take the others' queue for ambient.
 2. **Ambient delay latched.** When it ended, the window grew until its own queue had replaced it: 0.7 s of 10 ms left 15 ms of queue without end in the link model.
-   A window with ambient delay now drops to its floor for two intervals each second, and measures again.
+   A window that meets delay now drops to its floor for two intervals each second, and measures again.
 3. **The window's own traffic passed for ambient delay.** A window never shrinks below what the resource recently passed in the target time, which protects it from noise.
    I first counted that as the floor, and three links that share one shard thread then raised each other's targets. The tenant's p99 was 5.7 ms on loopback. See the table below.
 4. **The throttle fired on pauses.** At 80,000 writes/s, 4 MiB are 13 ms, and a target on tmpfs pauses that long. One run had a p99 of 55 ms, against 8 ms with a threshold
