@@ -74,7 +74,8 @@ fio wrote 2,118 and read 2,179 MiB/s on that disk, and read 554 MiB/s in random 
 The first version restarted the rebuild in two of its six saturated runs, for a cause that was not recorded. The second did in none.
 
 The second version lost a third of its rate on the distant link, because jitter alone put the 85th percentile above the target, and ambient delay was measured only at the floor. A window
-now drains as soon as it meets delay. One run on a busy VM then gave 137 MiB/s.
+now drains as soon as it meets delay. One run on a busy VM then gave 137 MiB/s. Restoring the whole window at once after each drain queued 2.9 ms in the link model, so it now
+returns with each completed transfer. The table predates these two changes.
 
 **Not met:** half of a loopback hop, or of the fresh ext4 disk, with a p99 under 2 ms. On loopback the shard's thread is the link. It receives, hashes and sends each copied block, and the tenant's
 writes wait for those turns, so rate and tail trade against each other: see the next table, whose best point is 1,566 MiB/s at 1.95 ms. Before the cheaper comparisons, that thread spent 1.4 s on each GiB, and the

@@ -32,8 +32,6 @@ const DOMINANT_COPY_FRACTION: f64 = 0.7;
 const MAX_AMBIENT_DELAY: Duration = Duration::from_millis(25);
 /// Only an empty queue shows the ambient delay, so a window that meets any delay drains this often.
 const AMBIENT_DELAY_LIFETIME: Duration = Duration::from_secs(1);
-/// The first interval at the floor drains the queue, and the second measures what remains.
-const DRAIN_INTERVAL_COUNT: u8 = 2;
 /// Tenants are judged by their tail latency, and a copy's bursts hardly move the median.
 const PING_PERCENTILE: usize = 85;
 /// Bounds the memory of an interval in which no transfer completes.
@@ -86,14 +84,25 @@ impl Interval {
     }
 }
 
+/// The steps of a measurement of the ambient delay. Draining and measuring each take one interval.
+#[derive(Clone, Copy, PartialEq)]
+enum Phase {
+    Normal,
+    Draining,
+    Measuring,
+    /// A whole window at once would queue for a round trip, so each completed transfer returns its bytes.
+    Refilling {
+        limit_bytes: f64,
+    },
+}
+
 pub(super) struct Window {
     pub account_count: u64,
     resource: Resource,
     limit_bytes: f64,
     floor_bytes: f64,
     is_at_floor: bool,
-    /// For this many intervals, `floor_bytes` replaces `limit_bytes`.
-    drain_interval_count: u8,
+    phase: Phase,
     interval: Interval,
     /// The lowest probe latency. The probes are the pings of a link, and the transfers of a disk.
     base_latency: Duration,
@@ -124,7 +133,7 @@ impl Window {
             limit_bytes: get_tuning(resource).initial_bytes,
             floor_bytes: MIN_WINDOW_BYTES,
             is_at_floor: false,
-            drain_interval_count: 0,
+            phase: Phase::Normal,
             interval: Interval::new(now),
             base_latency: Duration::MAX,
             ambient_delay: Duration::ZERO,
@@ -138,8 +147,11 @@ impl Window {
 
     /// Returns the positive share of an account that has `inflight_bytes`, and a further transfer to start.
     pub fn request_share(&mut self, inflight_bytes: u64) -> u64 {
-        let limit_bytes =
-            if self.drain_interval_count > 0 { self.floor_bytes } else { self.limit_bytes };
+        let limit_bytes = match self.phase {
+            Phase::Normal => self.limit_bytes,
+            Phase::Draining | Phase::Measuring => self.floor_bytes,
+            Phase::Refilling { limit_bytes } => limit_bytes.min(self.limit_bytes),
+        };
         let share_bytes = (limit_bytes as u64).div_ceil(self.account_count);
         self.interval.has_refused_transfer |= inflight_bytes >= share_bytes;
         share_bytes
@@ -154,6 +166,9 @@ impl Window {
 
     pub fn record_transfer(&mut self, now: Instant, bytes: u64, latency: Duration) {
         self.copy_rate.record_bytes(now, bytes);
+        if let Phase::Refilling { limit_bytes } = &mut self.phase {
+            *limit_bytes += bytes as f64;
+        }
         let interval = &mut self.interval;
         interval.transferred_bytes += bytes;
         interval.transfer_count += 1;
@@ -174,9 +189,9 @@ impl Window {
         let interval = std::mem::replace(interval, Interval::new(now));
         self.base_latency = self.base_latency.min(probe_latency);
         let delay = probe_latency - self.base_latency;
-        let was_draining = self.drain_interval_count > 0;
+        let had_full_window = self.phase == Phase::Normal;
         self.update_ambient_delay(now, delay);
-        if !was_draining {
+        if had_full_window {
             self.resize_window(now, &interval, latency, delay.saturating_sub(self.ambient_delay));
         }
     }
@@ -213,10 +228,11 @@ impl Window {
         let tuning = get_tuning(self.resource);
         let is_shared = (self.get_reported_load(now))
             .is_some_and(|(_, own_fraction)| own_fraction < DOMINANT_COPY_FRACTION);
-        if std::mem::take(&mut self.is_at_floor) || self.drain_interval_count == 1 {
+        if std::mem::take(&mut self.is_at_floor) || self.phase == Phase::Measuring {
             let max_delay =
                 if is_shared { tuning.max_shared_ambient_delay } else { MAX_AMBIENT_DELAY };
-            self.ambient_delay = delay.min(max_delay);
+            // The transfers at the floor cause a little of it.
+            self.ambient_delay = delay.saturating_sub(tuning.min_target_delay / 2).min(max_delay);
             self.ambient_delay_expires_at = now + AMBIENT_DELAY_LIFETIME;
         } else {
             self.ambient_delay -= self.ambient_delay.saturating_sub(delay) / 8;
@@ -226,9 +242,12 @@ impl Window {
             if is_shared { self.ambient_delay } else { self.ambient_delay.max(delay) };
         let is_outdated =
             relevant_delay > tuning.min_target_delay && self.ambient_delay_expires_at <= now;
-        self.drain_interval_count = match self.drain_interval_count {
-            0 if is_outdated => DRAIN_INTERVAL_COUNT,
-            count => count.saturating_sub(1),
+        self.phase = match self.phase {
+            Phase::Normal if is_outdated => Phase::Draining,
+            Phase::Draining => Phase::Measuring,
+            Phase::Measuring => Phase::Refilling { limit_bytes: self.floor_bytes },
+            Phase::Refilling { limit_bytes } if limit_bytes >= self.limit_bytes => Phase::Normal,
+            phase => phase,
         };
     }
 
