@@ -158,7 +158,7 @@ A report also gives any smaller limits that its fix has left.
 - [Reads alone evicted healthy members](reads-evict-members.md)
 - [A rebuild retried a block whose loss was accepted](rebuild-retries-accepted-loss.md)
 - [A rebuild erased blocks that its source had lost](rebuild-spreads-lost-range.md)
-- [After a metadata recovery, a finished restore's volume would have been deleted](recovered-restore-deletes-volume.md)
+- [After a metadata recovery, a finished restore's volume was deleted](recovered-restore-deletes-volume.md)
 - [A recovered volume waited for a replica that was evicted before the backup](recovery-awaits-evicted-replica.md)
 - [A recovery could delete a clone that was unfinished at the backup](recovery-deletes-unreadable-clone.md)
 - [A lossy recovery missed a replaced controller host if the metadata lacked the attach](recovery-misses-replaced-controller-host.md)

@@ -1,9 +1,9 @@
-# After a metadata recovery, a finished restore's volume would have been deleted
+# After a metadata recovery, a finished restore's volume was deleted
 
 **Found by** the first test of a restore under old metadata, before any release had backups.
 
 **Symptom.** The metadata was backed up during a restore. The restore finished, and a tenant wrote to the volume. After `metadata restore` and
-`metadata recover`, the volume had its temporary name again and its job had failed. The cleanup of a failed restore deletes a volume of that name.
+`metadata recover`, the volume had its temporary name again and its job had failed. The cleanup of the failed restore then deleted the volume.
 
 **Cause.** The job owned its volume for as long as that had the temporary name. I had assumed that a recovery takes the name from the newest
 description in the stores, but it keeps the name in the metadata, since no volume had ever been renamed.
@@ -13,4 +13,5 @@ sweep sees recovery mode would not do, because a recovery can end by itself betw
 
 **What remains.** The volume returns as `restoring-JOB`. Adopting the newer name would need the rules for [rival names](../recovered-names.md) to handle a rename.
 
-**Test.** `old_metadata_neither_repeats_a_finished_restore_nor_deletes_its_volume`.
+**Test.** `old_metadata_neither_repeats_a_finished_restore_nor_deletes_its_volume` loses the volume if the cleanup goes by the name. Its stores hold the
+newer description, so no test yet covers a recovery from an older one, in which only the recovery clears the field.
