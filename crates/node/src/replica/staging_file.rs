@@ -6,6 +6,7 @@
 
 use std::fs::File;
 use std::io;
+use std::os::unix::fs::FileExt;
 
 use memmap2::{MmapMut, MmapOptions};
 use pipevol_files::{DirectoryHandle, InodeId};
@@ -20,6 +21,7 @@ pub(super) const STAGING_FILE_NAME: &str = "staging";
 pub(super) const MIN_STAGING_BYTES: u64 = 8 << 20;
 /// Bounds the time of one call of [`StagingFile::resize_file`].
 const MAX_RESIZE_CHUNKS: usize = 32;
+static ZEROS: [u8; 64 << 10] = [0; _];
 
 /// The caller of each function must hold the lock of `directory`.
 pub(super) struct StagingFile {
@@ -72,12 +74,21 @@ impl StagingFile {
         for _ in 0..MAX_RESIZE_CHUNKS {
             let chunk_count = self.ring.count_chunks();
             if chunk_count < target_count {
-                self.ring.push_chunk(map_chunk(&self.file, chunk_count)?);
+                self.ring.push_chunk(self.create_chunk(chunk_count)?);
             } else if chunk_count == target_count || !self.release_chunk()? {
                 return Ok(false);
             }
         }
         Ok(true)
+    }
+
+    /// The first use of a page can be slow. In `mmap` it would hold a lock for which the event loops' allocations wait.
+    fn create_chunk(&self, index: usize) -> io::Result<MmapMut> {
+        allocate_chunk(&self.file, index)?;
+        for offset in (to_bytes(index)..to_bytes(index + 1)).step_by(ZEROS.len()) {
+            self.file.write_all_at(&ZEROS, offset)?;
+        }
+        map_chunk(&self.file, index)
     }
 
     /// Returns the last chunk to the tmpfs, unless it is in use.
@@ -99,13 +110,17 @@ fn to_bytes(chunk_count: usize) -> u64 {
 }
 
 fn map_chunks(file: &File, chunk_count: usize) -> io::Result<Vec<MmapMut>> {
-    (0..chunk_count).map(|index| map_chunk(file, index)).collect()
+    (0..chunk_count)
+        .map(|index| allocate_chunk(file, index).and_then(|()| map_chunk(file, index)))
+        .collect()
 }
 
-/// Extends `file` if it lacks the chunk.
+/// Extends `file` if it lacks the chunk. A store to an unallocated page of a full tmpfs would raise SIGBUS.
+fn allocate_chunk(file: &File, index: usize) -> io::Result<()> {
+    Ok(fallocate(file, FallocateFlags::empty(), to_bytes(index), to_bytes(1))?)
+}
+
 fn map_chunk(file: &File, index: usize) -> io::Result<MmapMut> {
-    // A store to an unallocated page of a full tmpfs would raise SIGBUS.
-    fallocate(file, FallocateFlags::empty(), to_bytes(index), to_bytes(1))?;
     // SAFETY: the directory is private, and its lock excludes every other process that maps the file.
     unsafe { MmapOptions::new().offset(to_bytes(index)).len(CHUNK_BYTES).populate().map_mut(file) }
 }
