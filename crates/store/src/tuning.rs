@@ -31,8 +31,9 @@ pub struct StoreTuning {
     /// Their records follow after this many blocks, or after the delay, which frees the staging ring.
     pub(crate) record_writeback_blocks: u64,
     pub(crate) writeback_delay: Duration,
-    /// A group is submitted only while fewer of the store's writes than this are in flight.
+    /// A group is submitted only while fewer of the store's writes and blocks than these are in flight.
     pub(crate) writeback_window: u64,
+    pub(crate) writeback_window_blocks: u64,
     /// The acknowledged blocks that wait for a device which cannot keep up. Each flush waits for them.
     pub(crate) short_backlog_blocks: u64,
     /// The capacity of the first segments. It doubles after every 16 segments.
@@ -88,6 +89,7 @@ impl Default for StoreTuning {
             record_writeback_blocks: 512,
             writeback_delay: Duration::from_millis(25),
             writeback_window: 128,
+            writeback_window_blocks: 1024,
             short_backlog_blocks: 8192,
             min_segment_slots: 8192,
             index_file_pages: 16_384,
@@ -132,6 +134,7 @@ impl StoreTuning {
             record_writeback_blocks: 24,
             writeback_delay: Duration::from_millis(50),
             writeback_window: 8,
+            writeback_window_blocks: 32,
             short_backlog_blocks: 48,
             min_segment_slots: 16,
             index_file_pages: 32,

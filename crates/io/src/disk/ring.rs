@@ -37,11 +37,9 @@ const BYTES_PER_COST_UNIT: usize = 20 << 10;
 /// The cost in flight while several volumes use the disk. It bounds the device queue in front of a request.
 const MAX_SHARED_COST: usize = 64;
 const SHARING_DURATION: Duration = Duration::from_millis(100);
-/// The data writes in flight while clients flush. A sync's own writes can starve behind a longer queue in the
+/// The data writes in flight. A sync's own writes can starve behind a longer queue in the
 /// kernel's elevator. See `journal/slow-disk.md`.
-const MAX_DATA_WRITES_BESIDE_FLUSHES: usize = 48;
-/// How long after a journal write that limit applies.
-const FLUSHING_DURATION: Duration = Duration::from_secs(1);
+const MAX_DATA_WRITES: usize = 48;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum TransferClass {
@@ -202,8 +200,8 @@ impl RingTask {
         now: Instant,
     ) -> impl Fn(&(VolumeId, TransferClass)) -> bool + use<> {
         let admits_any = now >= self.shared_until || self.cost_in_flight < MAX_SHARED_COST;
-        let admits_data = self.data_write_count < MAX_DATA_WRITES_BESIDE_FLUSHES
-            || now >= *lock_mutex(&self.flushing_until);
+        let admits_data =
+            self.data_write_count < MAX_DATA_WRITES || now >= *lock_mutex(&self.flushing_until);
         move |(_, class)| admits_any && (admits_data || *class != TransferClass::DataWrite)
     }
 

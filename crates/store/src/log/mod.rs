@@ -254,8 +254,9 @@ impl Log {
             held: self.held.block_count,
             appended: self.appended.block_count,
         };
+        let may_grow = share.has_spare_chunks && !self.writeback.is_backlog_overdue;
         let max_block_count =
-            self.backlog_limit.compute_max_held_count(counts, short_blocks, share.has_spare_chunks);
+            self.backlog_limit.compute_max_held_count(counts, short_blocks, may_grow);
         for Batch { end, is_staged, .. } in
             self.batches.range(self.count_batches_through(self.held.batch)..)
         {

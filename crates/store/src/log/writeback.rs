@@ -23,6 +23,8 @@ const SLOW_GROUP_LATENCY: Duration = Duration::from_millis(100);
 const SLOW_GROUP_REPORT_PERIOD: Duration = Duration::from_secs(2);
 /// A device whose writes take this long gets less background work.
 const BACKLOG_LATENCY: Duration = Duration::from_millis(50);
+/// An older backlog stops growing, although the staging ring may have space because of other stores.
+const MAX_BACKLOG_AGE: Duration = Duration::from_secs(2);
 /// A flush waits for the backlog and at most this fraction of it more. Each further commit costs device flushes.
 const COMMITS_PER_BACKLOG: u64 = 4;
 
@@ -72,6 +74,10 @@ pub struct Writeback {
     in_flight: VecDeque<SubmittedGroup>,
     /// The unfinished requests of `in_flight`.
     request_count: u64,
+    /// The blocks of `in_flight`. Groups end in order, so this bounds the pauses between their ends.
+    in_flight_block_count: u64,
+    /// The oldest unfinished group had waited for [`MAX_BACKLOG_AGE`] at the last [`Self::time_groups`].
+    pub is_backlog_overdue: bool,
     /// When a group last ended after [`SLOW_GROUP_LATENCY`] or more.
     slow_group_at: Option<Instant>,
     /// Every batch up to here is in the store's files.
@@ -164,7 +170,10 @@ impl Writeback {
     }
 
     fn submit_groups(&mut self, context: &Context) {
-        while self.request_count < context.tuning.writeback_window {
+        let StoreTuning { writeback_window, writeback_window_blocks, .. } = context.tuning;
+        while self.request_count < writeback_window
+            && self.in_flight_block_count < writeback_window_blocks
+        {
             if self.is_data_due && self.waiting.is_empty() {
                 self.close_group(WritebackScope::Data);
             }
@@ -174,6 +183,7 @@ impl Writeback {
                 last_request = context.scheduler.submit_request(context.key.volume, write);
             }
             self.request_count += request_count;
+            self.in_flight_block_count += group.block_count;
             let completed_count = 0;
             let submitted = SubmittedGroup { group, last_request, request_count, completed_count };
             self.in_flight.push_back(submitted);
@@ -194,12 +204,17 @@ impl Writeback {
         for group in groups.rev().take_while(|group| group.closed_at.is_none()) {
             group.closed_at = Some(now);
         }
+        self.is_backlog_overdue = self.has_backlog_of(MAX_BACKLOG_AGE, now);
     }
 
     /// Whether the oldest unfinished group has waited for [`BACKLOG_LATENCY`].
     pub fn has_backlog(&self, now: Instant) -> bool {
+        self.has_backlog_of(BACKLOG_LATENCY, now)
+    }
+
+    fn has_backlog_of(&self, age: Duration, now: Instant) -> bool {
         let closed_at = self.in_flight.front().and_then(|submitted| submitted.group.closed_at);
-        closed_at.is_some_and(|closed_at| closed_at + BACKLOG_LATENCY <= now)
+        closed_at.is_some_and(|closed_at| closed_at + age <= now)
     }
 
     /// The most unwritten blocks that a commit should wait for, if it has an earlier target. With the latest
@@ -228,6 +243,7 @@ impl Writeback {
             }
             self.written = group.end.unwrap_or(self.written);
             self.unwritten_block_count -= group.block_count;
+            self.in_flight_block_count -= group.block_count;
             self.dirty_files.extend(group.files);
             group.cached_slots.iter().for_each(|first| _ = self.cached_runs.remove(&first.0));
             has_ended_group = true;

@@ -1,7 +1,7 @@
 //! Decides how far a store's acknowledgements may run ahead of its device. See `journal/slow-disk.md`.
 //!
-//! A long backlog hides a device's slow period from writes, but every flush waits for it. Once the ring has no
-//! spare chunks, writes wait for the device in any case. The backlog then shrinks to a short one, and stays short
+//! A long backlog hides a device's slow period from writes, but every flush waits for it. Once it may not grow,
+//! writes wait for the device in any case. The backlog then shrinks to a short one, and stays short
 //! until the device has caught up.
 
 /// While the backlog shrinks, one in this many written blocks allows no further acknowledgement.
@@ -25,7 +25,7 @@ pub struct BlockCounts {
 
 #[derive(Default)]
 pub struct BacklogLimit {
-    /// The counts when the ring ran out of spare chunks, until the device has caught up.
+    /// The counts when the backlog had to stop growing, until the device has caught up.
     saturated_at: Option<BlockCounts>,
 }
 
@@ -35,12 +35,12 @@ impl BacklogLimit {
         &mut self,
         counts: BlockCounts,
         short_blocks: u64,
-        has_spare_chunks: bool,
+        may_grow: bool,
     ) -> u64 {
         let backlog_blocks = counts.appended - counts.written;
         if backlog_blocks <= short_blocks / 2 {
             self.saturated_at = None;
-        } else if backlog_blocks > short_blocks && !has_spare_chunks {
+        } else if backlog_blocks > short_blocks && !may_grow {
             self.saturated_at.get_or_insert(counts);
         }
         self.saturated_at.map_or(counts.appended, |start| {
@@ -58,9 +58,9 @@ mod tests {
     #[test]
     fn backlog_is_long_only_until_the_ring_is_full_and_again_once_the_device_has_caught_up() {
         let mut limit = BacklogLimit::default();
-        let mut get_backlog_limit = |written, held, appended, has_spare_chunks| {
+        let mut get_backlog_limit = |written, held, appended, may_grow| {
             let counts = BlockCounts { written, held, appended };
-            limit.compute_max_held_count(counts, 100, has_spare_chunks) - written
+            limit.compute_max_held_count(counts, 100, may_grow) - written
         };
         assert_eq!(get_backlog_limit(0, 0, 100, false), 100);
         assert_eq!(get_backlog_limit(0, 100, 1000, true), 1000);

@@ -96,6 +96,27 @@ fn backlog_waits_in_the_store_and_is_reported_to_the_disk() {
 }
 
 #[test]
+fn long_runs_fill_the_window_and_an_old_backlog_stops_growing() {
+    let mut driver = open_busy_store(64);
+    driver.is_stalled = is_write;
+    let write_run = |driver: &mut Driver, first: u64| {
+        driver.apply_mutations((first..first + 16).map(|block| build_write(block, block)));
+        driver.store.get_progress().held == driver.store.get_state().position
+    };
+    assert!((0..160).step_by(16).all(|first| write_run(&mut driver, first)));
+    let count_bytes = |request: &PendingRequest| match &request.operation {
+        DiskOperation::Write { file, buffers, .. } if file.kind == FileKind::Segment => {
+            buffers.iter().map(|bytes| bytes.len()).sum()
+        }
+        _ => 0,
+    };
+    let block_count = (driver.pending.iter().map(count_bytes).sum::<usize>() / BLOCK_SIZE) as u64;
+    assert_eq!(block_count, driver.options.tuning.writeback_window_blocks);
+    driver.run_for(Duration::from_secs(3));
+    assert!(!write_run(&mut driver, 160));
+}
+
+#[test]
 fn write_beyond_the_share_of_the_ring_waits_for_no_timer() {
     let mut driver = Driver::open_staging_store();
     let tuning = &mut driver.options.tuning;
