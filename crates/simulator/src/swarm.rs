@@ -91,6 +91,7 @@ fn generate_cluster(random: &mut Random, replica_count: usize) -> ClusterConfig 
     let mut config = ClusterConfig {
         seed,
         has_staging_rings,
+        added_staging_chunk_count: 0,
         resizes_staging_rings: seed.is_multiple_of(2),
         controller_node_count: random.random_range(2..=3),
         replica_node_count: replica_count + random.choose_value(&[0, 0, 1, 2]),

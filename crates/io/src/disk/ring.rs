@@ -8,7 +8,7 @@
 use std::collections::VecDeque;
 use std::io::{self, IoSlice};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -25,7 +25,7 @@ use super::fair_queue::FairQueue;
 use super::file::OpenFile;
 use super::queue::PendingRequest;
 use super::transfer::{Memory, Transfer};
-use crate::{Context, Registration, Task, Turn, lock_mutex};
+use crate::{Context, Registration, Task, Turn};
 
 /// The completion queue is twice this size, so it cannot overflow.
 const MAX_IN_FLIGHT: usize = 512;
@@ -169,16 +169,10 @@ pub(super) struct RingTask {
     data_write_count: usize,
     last_volume: Option<VolumeId>,
     shared_until: Instant,
-    /// Shared by the rings of a disk.
-    flushing_until: Arc<Mutex<Instant>>,
 }
 
 impl RingTask {
-    pub fn new(
-        context: &Context,
-        disk: &Disk,
-        flushing_until: Arc<Mutex<Instant>>,
-    ) -> io::Result<Self> {
+    pub fn new(context: &Context, disk: &Disk) -> io::Result<Self> {
         let uring = create_io_uring()?;
         uring.submitter().register_files(&[disk.directory.as_fd().as_raw_fd()])?;
         Ok(Self {
@@ -190,7 +184,6 @@ impl RingTask {
             data_write_count: 0,
             last_volume: None,
             shared_until: Instant::now(),
-            flushing_until,
         })
     }
 
@@ -200,8 +193,7 @@ impl RingTask {
         now: Instant,
     ) -> impl Fn(&(VolumeId, TransferClass)) -> bool + use<> {
         let admits_any = now >= self.shared_until || self.cost_in_flight < MAX_SHARED_COST;
-        let admits_data =
-            self.data_write_count < MAX_DATA_WRITES || now >= *lock_mutex(&self.flushing_until);
+        let admits_data = self.data_write_count < MAX_DATA_WRITES;
         move |(_, class)| admits_any && (admits_data || *class != TransferClass::DataWrite)
     }
 
@@ -255,7 +247,6 @@ impl Task for RingTask {
 
     fn handle_message(&mut self, now: Instant, message: RingTransfer) {
         if message.is_journal_write() {
-            *lock_mutex(&self.flushing_until) = now + FLUSHING_DURATION;
             return self.journal_transfers.push_back(message);
         }
         let (flow, cost) = ((message.request.volume, message.get_class()), message.get_cost());

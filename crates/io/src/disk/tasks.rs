@@ -2,8 +2,7 @@
 //! so no store shares them.
 
 use std::io;
-use std::sync::{Arc, Mutex};
-use std::time::Instant;
+use std::sync::Arc;
 
 use super::device_flush::{FlushHandle, FlushTask};
 use super::journal_task::{JournalMessage, JournalTask};
@@ -28,10 +27,8 @@ pub(super) struct DiskTasks {
 
 impl DiskTasks {
     pub fn start(context: &Context, disk: &Arc<Disk>) -> io::Result<Self> {
-        let flushing_until = Arc::new(Mutex::new(Instant::now()));
         let start_ring = |event_loop: &DedicatedLoop| {
-            let ring = event_loop
-                .spawn_task(|context| RingTask::new(context, disk, flushing_until.clone()));
+            let ring = event_loop.spawn_task(|context| RingTask::new(context, disk));
             ring.inspect_err(|error| tracing::warn!(%error, "cannot create an io_uring, so this disk uses worker threads")).ok()
         };
         let mut journal_loop = context.create_dedicated_loop()?;

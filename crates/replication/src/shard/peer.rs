@@ -249,10 +249,6 @@ impl Peer {
         }
         if progress.durable.sequence > self.durable {
             link.sync_progress_at = now;
-            // A backlog can outlast the last write by seconds, and a query may wait for all of it.
-            if progress.has_slow_writeback {
-                link.congested_progress_at = Some(now);
-            }
         }
         (self.held, self.durable) = (progress.held.sequence, progress.durable.sequence);
         (self.is_full, self.used_bytes) = (progress.space.is_full, progress.space.used_bytes);

@@ -66,6 +66,8 @@ pub struct ClusterConfig {
     pub shard_limits: ShardLimits,
     pub store_tuning: StoreTuning,
     pub has_staging_rings: bool,
+    /// The chunks of 20 blocks that a process adds to its ring at its start.
+    pub added_staging_chunk_count: usize,
     /// The rings grow and shrink at random, down to no chunk.
     pub resizes_staging_rings: bool,
     pub manager_policy: ManagerPolicy,
@@ -88,6 +90,7 @@ impl Default for ClusterConfig {
             shard_limits: ShardLimits::default(),
             store_tuning: StoreTuning::default(),
             has_staging_rings: true,
+            added_staging_chunk_count: 0,
             resizes_staging_rings: false,
             manager_policy: ManagerPolicy::default(),
             old_nodes: OldNodes::default(),

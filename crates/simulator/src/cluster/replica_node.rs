@@ -61,6 +61,8 @@ impl ReplicaNode {
             let ring =
                 self.staging_rings.entry(*id).or_insert_with(|| StagingRing::create_tiny(*id));
             *ring = ring.reopen_copy();
+            (0..context.config.added_staging_chunk_count)
+                .for_each(|_| ring.resize_tiny(usize::MAX));
         }
         let inventory =
             StoreInventory::new(files.list_directories().into_iter().map(|key| (*id, key)));

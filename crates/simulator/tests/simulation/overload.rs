@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use pipevol_checker::Request;
+use pipevol_manager::rules::SnapshotAction;
 use pipevol_protocol::{Operation, VolumeState};
 use pipevol_replication::ShardLimits;
 
@@ -357,5 +358,44 @@ fn member_whose_syncs_hang_is_evicted_although_its_slow_disk_completes_writes() 
         assert_eq!(simulation.cluster.count_outstanding_requests(), 0);
         simulation.check_recovery()?;
     }
+    Ok(())
+}
+
+#[test]
+fn snapshot_behind_a_long_backlog_evicts_no_member() -> CheckResult {
+    const WRITE_BYTES: u64 = 16 * BLOCK_BYTES;
+    const WRITE_COUNT: u64 = 900;
+    let config = ClusterConfig {
+        added_staging_chunk_count: 1200,
+        inspection_probability: 0.0,
+        ..Default::default()
+    };
+    let size_bytes = 5 * WRITE_COUNT * WRITE_BYTES;
+    let mut simulation = start_empty_volume(
+        config,
+        VolumeConfig { size_bytes, shard_count: 1, ..Default::default() },
+    )?;
+    let (client, data) = (simulation.get_client(), Bytes::from(vec![1; WRITE_BYTES as usize]));
+    let submit_writes = |simulation: &mut Simulation, write_count: u64| {
+        (0..write_count).try_for_each(|index| {
+            let write = Operation::Write {
+                offset: index * WRITE_BYTES,
+                data: data.clone(),
+                is_durable: false,
+            };
+            simulation.cluster.submit_unchecked_operation(&client, write);
+            simulation.run_for(MILLISECOND)
+        })
+    };
+    // These make each store allocate space for the later ones.
+    submit_writes(&mut simulation, 5 * WRITE_COUNT)?;
+    let faults = DiskFaults { block_write_interval: MILLISECOND / 2, ..Default::default() };
+    simulation.cluster.set_disk_faults(REPLICAS[0], faults);
+    // The disk needs 7 s for these.
+    submit_writes(&mut simulation, WRITE_COUNT)?;
+    simulation.run_for(100 * MILLISECOND)?;
+    assert_eq!(simulation.cluster.count_outstanding_requests(), 0);
+    simulation.execute_snapshot_action("after", SnapshotAction::Create)?;
+    assert_eq!(simulation.get_eviction_count(), 0);
     Ok(())
 }

@@ -94,6 +94,8 @@ pub struct Log {
     commits: CommitState,
     /// The batches that a sync of the store's own files must cover. A later target must not delay an earlier one.
     file_sync_targets: BTreeSet<BatchNumber>,
+    /// When the written part of a backlog is next synced. Without that progress the device would count as dead.
+    backlog_sync_at: Option<Instant>,
     /// The files whose preallocated space a power loss could take back.
     pub unsynced_allocations: BTreeSet<FileId>,
 }
@@ -223,6 +225,17 @@ impl Log {
             return false;
         }
         let written = self.writeback.written;
+        // With less than a window left, this sync would only delay the one that covers everything.
+        let has_long_backlog = self.appended.block_count
+            > written.block_count + context.tuning.writeback_window_blocks;
+        if has_long_backlog
+            && self.writeback.has_slow_group(now)
+            && written.batch > previous
+            && self.backlog_sync_at <= Some(now)
+        {
+            self.backlog_sync_at = Some(now + context.tuning.sync_delay);
+            self.file_sync_targets.insert(written.batch);
+        }
         if let Some((ring, store)) = self.staging.as_ref().filter(|_| written.batch > previous) {
             ring.release_entries(*store, written.log);
             let is_small = self.is_next_commit_small(context);

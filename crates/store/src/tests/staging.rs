@@ -112,7 +112,8 @@ fn long_runs_fill_the_window_and_an_old_backlog_stops_growing() {
     };
     let block_count = (driver.pending.iter().map(count_bytes).sum::<usize>() / BLOCK_SIZE) as u64;
     assert_eq!(block_count, driver.options.tuning.writeback_window_blocks);
-    driver.run_for(Duration::from_secs(3));
+    driver.now += Duration::from_secs(2);
+    driver.complete_requests();
     assert!(!write_run(&mut driver, 160));
 }
 
