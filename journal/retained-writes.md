@@ -9,7 +9,7 @@ their flushed versions to report the loss of unflushed ones, and only one flush 
 
 The controller keeps each acknowledged mutation until two members, or the only one, have synced it. Waiting for
 all three would let one stalled disk fill the buffer. A shard requests a sync at 16 MiB and stops admission at
-64 MiB. A takeover sends again what its source lacks, and holds reads until that is committed.
+64 MiB ([now 2 GiB](slow-disk.md)). A takeover sends again what its source lacks, and holds reads until that is committed.
 
 I considered sending every kept mutation again, which needs no comparison of positions. But a crash in the
 middle would then put an older write over a newer one that the source already had.

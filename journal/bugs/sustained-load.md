@@ -5,9 +5,10 @@
 **Symptom.** No trial of a minute or more had a p99 under 2 ms; it was 1.3 to 10 s. The trials also had three evictions
 without a fault. Six later trials had none.
 
-## Latency: open
+## Latency: open for slow periods of over 2 s, and for flushes
 
-**Cause.** Unknown. A minimal control server fell behind too, so the VM's disk was probably throttled.
+**Cause.** The disk has slow periods of 5 to 30 s, and the staging ring covered 0.1 s. [It now covers about 2 s of backlog](../slow-disk.md).
+Writes wait beyond that, and a flush always waits for the backlog.
 
 **Test.** `scripts/known_bugs/sustained_writes_miss_latency_target.py` sends 80,000 writes/s for 15 s, and is expected to miss the p99. On CI's two cores
 the lack of CPU time is enough for that, so it does not isolate the cause. `scripts/benchmark main --size 8G --duration 60s` on an idle 32-core machine does the full trial.

@@ -1,0 +1,99 @@
+# Riding out a slow disk
+
+## Problem
+
+A disk slows down for seconds at a time, as an SSD does during garbage collection. In 60 s of the main job with one replica on ext4, release 0.5.0
+had a write p99 of 1.6 to 4.5 s and a flush p99 of 4.9 to 7.6 s. Its staging ring of 64 MiB covered 0.1 s.
+
+All figures are from 32-core VMs, with TLS and aged volumes. *Busy* means a VM with a load average of 50 to 100 from other work, where only counts and
+large differences mean anything. The driver is `experiments/measure_slow_disk.py`. The *probe* is fio: it writes the main job's bytes in runs of 20 KiB
+beside 500 synced writes/s, and reports how far it falls behind.
+
+## Why flushes took ten times as long as in 0.4.0
+
+Release 0.5.0 made a flush wait for its durable marker, which is one more device round. That alone costs a factor of 1.6. The rest is the load generator's queue.
+It has at most 256 flushes outstanding, so at 500 flushes/s any latency above 0.51 s makes it fall behind without limit, and it times each flush from its schedule.
+Release 0.4.0 stayed just under that threshold in the disk's slow periods, and 0.5.0 did not. Injected latency reproduces it, at 10,000 writes/s for 14 s (busy, one run each):
+
+| Latency of each request | Flush p99, 0.4.0 | 0.5.0 | With the two-round commit and the changes below |
+|---|---|---|---|
+| 60 ms | 0.27 s | 0.44 s | 0.44 s |
+| 120 ms | 0.58 s | 4.8 s | 2.3 s |
+
+So a flush p99 above 0.5 s overstates the time of one flush. We did not run 0.4.0 through a real slow period.
+
+Why did a request take 100 ms? pipevol put its whole backlog into the device's queue. With fio on the same disk under `mq-deadline` (busy, five runs of 1 s):
+
+| Queue depth of 24 KiB writes | Their MiB/s | Synced writes/s beside them, of 500 offered |
+|---|---|---|
+| 16 | 634–872 | 317–486 |
+| 64 | 608–1,171 | 142–239 |
+| 256 | 928–1,344 | **4–19** |
+
+Four times the depth makes a sync about twenty times as slow. We take that for starvation in the elevator, and did not trace it.
+
+## Design
+
+| Part | Rule | Why |
+|---|---|---|
+| Ring size | The bytes staged in the last 2.5 s, kept for 15 to 30 s, within a sixteenth of the memory | Growth on demand is too late, because fresh memory arrives at as little as 310 MiB/s. |
+| Ring file | It grows and shrinks at its end, by separately mapped chunks of 2 MiB | The format is unchanged, so a ring of 0.5.0 replays. The lowest free chunk is used first, so the end becomes free by itself. |
+| Share | Any store may use the ring down to its headroom | With equal shares, one busy store among 45 light ones had a ninetieth of the ring. |
+| Saturation | Once a backlog is 2 s old or the ring is full, acknowledgements run at 7/8 of the device's rate until it is 32 MiB | A standing backlog hides nothing, and every flush waits for it. A sudden stop would evict the member. |
+| Space | A store allocates slots and log space for 2 s of its load | See the first wrong guess. |
+| Queue | 128 requests or 4 MiB in flight for each store, and 48 data writes for each disk | The table above. The waiting blocks merge into longer runs, which `IORING_OP_WRITEV` writes without a copy. |
+| Commits | Under a backlog, a commit covers a quarter of it | With the latest target, a flush waited for the backlog twice. With the earliest, commits would flush the device without pause. |
+| Progress | A store syncs the written part of its backlog once a second | A sync without progress for 5 s counts as a dead disk. |
+| Background work | While writes wait 50 ms, a disk releases one segment a second, and a replica's deletion waits up to 15 s | Punches and removals become journal writes and discards. The gain is not measured. |
+| Controller | It keeps up to 2 GiB of unsynced writes in a shard, within a sixteenth of the memory, and still asks for a sync at 16 MiB | 64 MiB is 0.2 s of the main job, as soon as two members are slow. |
+
+Rejected without a measurement:
+
+- **Sizing the ring only by load that the device has kept up with.** It needs no rule for saturation, but a load that starts in a slow period would get no ring.
+- **Opening 2 s of free slots ahead, instead of allocating new ones.** It takes no space, but hides the slots that are freed meanwhile, which shortens the runs on RAM disks.
+- **Skipping short gaps during a backlog.** It would lengthen runs for a few seconds, at the cost of later ones. It is the next thing to try.
+- **Mapping the segments on tmpfs.** It would save the system call, but only on RAM disks, and a truncated file would raise SIGBUS.
+
+## Results
+
+The main job for 60 s on 8 GiB, with one replica on ext4, alternately with the probe, on an otherwise idle VM. This is the first version, before the last two wrong guesses were corrected.
+
+| Run | Probe's backlog before it | The host withheld | Write p50; p99, ms | Flush p50; p99, ms | Cores | Device writes/s; flushes/s; mean queue |
+|---|---|---|---|---|---|---|
+| 1 | 0.03 s | 0.0 cores | 0.88; **1.93** | 11; 473 | 3.7 | 19,000; 606; 24 |
+| 2, without the limit of 48 writes | 5.1 s | 1.7 cores | 7,944; 13,397 | 15; 14,697 | 4.6 | 15,000; 288; 79 |
+| 3 | 3.6 s | 0.1 cores | 0.95; **4.40** | 4; 6,346 | 4.4 | 21,000; 524; 39 |
+
+Runs 1 and 3 each counted one eviction. Their longest writes took 8 and 19 ms, so it presumably happened in the saturating load that aged the volume.
+The host decides run 2, so it does not show what the limit gains. The parts were not timed separately.
+
+### Where the time goes
+
+| | Run 1 | Limit |
+|---|---|---|
+| Write p50; p99 | 0.88; 1.93 ms | Those on RAM disks: 0.99; 2.30 ms on the same VM |
+| Flush p50; p99 | 11; 473 ms | Twice the probe's backlog is 60 ms, but the probe met no slow period, and this run one of 30 s |
+| Computing | 3.7 cores | 1.45 |
+| The device, in the 24 s in which it was fast | 21,000 writes/s, 1,020 flushes/s, a queue of 4 | |
+| The device, in the slow period | 15,000 to 19,000 writes/s, 180 to 370 flushes/s, a queue of 36 to 46; 328 to 356 MiB/s | The load needs 313 MiB/s |
+| Why the last flushes were last | They waited for the backlog of the slow period | |
+
+So writes no longer wait for the disk, and flushes do. In a slow period the device completes barely more than the load, at about 21 KiB a request. Only longer requests can help there.
+
+## Wrong guesses
+
+1. **That a larger ring suffices.** A stall of 1 s still evicted the replica after 0.5 s. A batch without allocated slots or log space is acknowledged only once it is written, which is now after the
+   whole backlog. The reserves covered 25 to 60 ms. With the lookahead, the longest write in that stall fell from 419 ms to 20 ms in one run, and was 652 ms in another for an unknown reason (busy).
+2. **That a window of 128 requests is small.** During a backlog no checkpoint frees slots, so the store appends, and each request is up to 2 MiB. On tmpfs the store's task then wrote the whole backlog in a few turns,
+   and writes waited 0.4 s after a stall had ended. The window now counts blocks too.
+3. **That a saturating writer fills only a small ring.** A sequential fill grew the ring to 3 GiB, and the random writes after it built a backlog of 2.3 GiB. The simulator evicts a working member when a sync waits
+   for such a backlog (`snapshot_behind_a_long_backlog_evicts_no_member`). The limit of 2 s and the sync once a second correct that. We could not reproduce the evictions of runs 1 and 3, so their cause is not confirmed.
+4. **That a query behind a backlog needs a longer allowance in the failure detector.** The test passes without one, so the detector is unchanged.
+5. **That the sync once a second is harmless without a backlog.** It put a second sync before each one of a takeover on slow disks, which then evicted two members. It now needs a backlog of over one window.
+
+## What remains
+
+- A saturating writer still builds a backlog of 2 s before it is slowed down, and its volume's flushes wait for that. In 0.5.0 the backlog was at most 32 MiB.
+- A volume covers a stall only for a quarter of its data, and only for a sixteenth of the disk's free space.
+- A device that completes under about 4 MiB/s needs over 5 s for one sync behind the window, and counts as dead beside faster members.
+- On tmpfs, writeback is still one `pwritev` for each run. [Subtasks](channels.md) move it off the store's task under load.
