@@ -89,7 +89,8 @@ So writes no longer wait for the disk, and flushes do. In a slow period the devi
 3. **That a saturating writer fills only a small ring.** A sequential fill grew the ring to 3 GiB, and the random writes after it built a backlog of 2.3 GiB. The simulator evicts a working member when a sync waits
    for such a backlog (`snapshot_behind_a_long_backlog_evicts_no_member`). The limit of 2 s and the sync once a second correct that. We could not reproduce the evictions of runs 1 and 3, so their cause is not confirmed.
 4. **That a query behind a backlog needs a longer allowance in the failure detector.** The test passes without one, so the detector is unchanged.
-5. **That the sync once a second is harmless without a backlog.** It put a second sync before each one of a takeover on slow disks, which then evicted two members. It now needs a backlog of over one window.
+5. **That the sync once a second broke `takeover_keeps_members_whose_disks_are_equally_slow`.** A window of 32 blocks in the simulator's tuning did, by changing the history before the takeover. That tuning keeps
+   the default window. The test [passes only for some seeds](bugs/slow-disks-in-takeover.md), with either window.
 
 ## What remains
 

@@ -20,3 +20,6 @@ processes, the takeover ended with three members after about 15 s and the rebuil
 
 **Limit.** An open still has 5 s for each attempt. In the simulator, with 2 s for each operation, a takeover started again and then evicted two members.
 No data is lost then. Meanwhile the reason calls the running nodes unreachable. `takeover_keeps_members_whose_opens_time_out_repeatedly` is expected to fail.
+
+**The test at 1 s depends on its seed.** With cluster seeds 0 to 11, `takeover_keeps_members_whose_disks_are_equally_slow` evicted a member in 6 of 12 runs at a latency of 1 s, and in none at
+700 ms. With a writeback window of 32 blocks the counts were 8 and 1. The test uses seed 0, so the limit is nearer to 700 ms than it suggests.

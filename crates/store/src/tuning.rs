@@ -134,7 +134,7 @@ impl StoreTuning {
             record_writeback_blocks: 24,
             writeback_delay: Duration::from_millis(50),
             writeback_window: 8,
-            writeback_window_blocks: 32,
+            writeback_window_blocks: 1024,
             short_backlog_blocks: 48,
             min_segment_slots: 16,
             index_file_pages: 32,

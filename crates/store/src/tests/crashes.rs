@@ -93,6 +93,7 @@ impl Scenario {
         let mut random = SmallRng::seed_from_u64(seed);
         let mut options = choose_options(&mut random);
         options.tuning.uses_journal = !seed.is_multiple_of(3);
+        options.tuning.writeback_window_blocks = [4, 1024][seed as usize % 2];
         options.staging_ring = (seed % 5 < 4).then(|| StagingRing::create_tiny(DiskId(3)));
         Self {
             driver: Driver::new(MemoryDisk::default(), options),

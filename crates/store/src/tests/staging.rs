@@ -49,6 +49,7 @@ fn stuck_writeback_is_backpressure() {
 fn open_busy_store(chunk_count: usize) -> Driver {
     let mut options = Driver::open_staging_store().options;
     (options.tuning.max_lookahead_slots, options.tuning.min_memtable_entries) = (256, 256);
+    options.tuning.writeback_window_blocks = 32;
     let mut driver = Driver::open(Default::default(), options).unwrap();
     driver.set_available_bytes(1 << 30);
     (0..1600).for_each(|block| _ = write_block(&mut driver, block, 0));
