@@ -2,6 +2,7 @@
 
 use pipevol_checker::Request;
 use pipevol_protocol::{OperationError, VolumeState};
+use pipevol_store::disk::{FileId, FileKind};
 
 use crate::erasure::start_volume;
 use crate::old_metadata::{back_up_metadata, recover_metadata};
@@ -89,8 +90,12 @@ fn takeover_after_a_recovery_serves_no_older_version_of_an_unreadable_block() ->
 }
 
 /// Only replica 1 has an unacknowledged write of block 0, and it is damaged. No replica was evicted. Reads the
-/// block after every process has restarted, with `restores_metadata` from a backup.
-fn check_read_of_damaged_unacknowledged_write(restores_metadata: bool) -> CheckResult {
+/// block after every process has restarted, with `restores_metadata` from a backup. With `deletes_segment`, the
+/// damage is the loss of the write's whole file.
+fn check_read_of_damaged_unacknowledged_write(
+    restores_metadata: bool,
+    deletes_segment: bool,
+) -> CheckResult {
     let mut simulation = start_volume(2, 2)?;
     let expected = write_durable_block(&mut simulation)?;
     simulation.run_for(60 * SECOND)?;
@@ -102,6 +107,10 @@ fn check_read_of_damaged_unacknowledged_write(restores_metadata: bool) -> CheckR
     simulation.kill_all_nodes()?;
     let block = (&list_slots(&simulation, REPLICAS[1]) - &old_slots).pop_last().unwrap();
     damage_block(&mut simulation, REPLICAS[1], &block);
+    if deletes_segment {
+        let segment = FileId { kind: FileKind::Segment, number: 0 };
+        simulation.cluster.damage_file(REPLICAS[1], FIRST_SHARD, segment, Damage::Delete);
+    }
     if restores_metadata {
         simulation.cluster.restore_metadata(backup)?;
     }
@@ -117,10 +126,16 @@ fn check_read_of_damaged_unacknowledged_write(restores_metadata: bool) -> CheckR
 
 #[test]
 fn takeover_discards_a_damaged_unacknowledged_write() -> CheckResult {
-    check_read_of_damaged_unacknowledged_write(false)
+    check_read_of_damaged_unacknowledged_write(false, false)
 }
 
 #[test]
 fn takeover_after_a_recovery_discards_a_damaged_unacknowledged_write() -> CheckResult {
-    check_read_of_damaged_unacknowledged_write(true)
+    check_read_of_damaged_unacknowledged_write(true, false)
+}
+
+#[test]
+fn takeover_after_a_recovery_discards_an_unacknowledged_write_whose_segment_is_deleted()
+-> CheckResult {
+    check_read_of_damaged_unacknowledged_write(true, true)
 }
