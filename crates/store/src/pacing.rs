@@ -14,9 +14,10 @@ use crate::space::monitor::Pressure;
 
 /// A store gets a slice after this many written blocks in any case, so that maintenance keeps up.
 const BLOCKS_PER_SLICE: u64 = 128;
-/// Otherwise, this is the least time between two slices of a store, and of a disk.
-const STORE_SLICE_INTERVAL: Duration = Duration::from_millis(1);
-const DISK_SLICE_INTERVAL: Duration = Duration::from_micros(250);
+/// Otherwise, this is the least time between two slices of a store, and of a disk. A slice takes about 200 µs,
+/// and an event loop that is 70% busy must have time for those of all its stores. See `journal/wake-ups.md`.
+const STORE_SLICE_INTERVAL: Duration = Duration::from_millis(3);
+const DISK_SLICE_INTERVAL: Duration = Duration::from_micros(750);
 /// Maintenance runs at full speed on a disk that has had no client request for this long.
 const IDLE_DELAY: Duration = Duration::from_millis(1);
 /// A device counts as backlogged for this long after a store last had a backlog on it.
@@ -125,8 +126,8 @@ mod tests {
     fn slices_of_a_disk_are_spaced_only_while_a_client_is_active() {
         let (budget, now) = (MaintenanceBudget::default(), Instant::now());
         let reserve_slices = || [(); 2].map(|()| (budget.reserve_slice(now) - now).as_micros());
-        assert_eq!(reserve_slices(), [1000, 1000]);
+        assert_eq!(reserve_slices(), [3000, 3000]);
         budget.record_client_request(now);
-        assert_eq!(reserve_slices(), [1250, 1500]);
+        assert_eq!(reserve_slices(), [3750, 4500]);
     }
 }
