@@ -37,7 +37,8 @@ fn takeover_keeps_members_whose_disks_are_equally_slow() -> CheckResult {
 #[test]
 #[should_panic(expected = "the takeover has evicted a member")]
 fn takeover_keeps_members_whose_opens_time_out_repeatedly() {
-    check_takeover(2 * SECOND).unwrap();
+    // Whether one latency shows the bug depends on a few milliseconds of the stores' maintenance.
+    (2000..2500).step_by(100).map(Duration::from_millis).try_for_each(check_takeover).unwrap();
 }
 
 #[test]
