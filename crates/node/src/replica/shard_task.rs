@@ -1,7 +1,4 @@
 //! The data path of a replica: moves frames and disk requests in and out of one `ReplicaShard`.
-//!
-//! A turn with new requests only answers them. The writeback and the maintenance, for which no
-//! acknowledgement waits, follow in another turn, after the other ready stores have answered theirs.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -16,7 +13,7 @@ use pipevol_protocol::{
     DiskId, Frame, Message, Request, Response, ShardKey, StageScope, StoreSummary,
 };
 use pipevol_replication::{LinkId, ReplicaAction, ReplicaShard, ReplicaShardConfig};
-use pipevol_store::disk::{DiskOperation, DiskRequest};
+use pipevol_store::disk::DiskOperation;
 use tokio::sync::mpsc;
 
 use super::disk_monitor::DiskMonitor;
@@ -55,8 +52,6 @@ pub(super) struct ShardTask {
     witness: SharedWitness,
     disk_queue: DiskQueue,
     offload_policy: OffloadPolicy,
-    /// The writes that the last turn has left to this one, if it has left any work.
-    deferred_writes: Option<Vec<DiskRequest>>,
     monitor: Arc<DiskMonitor>,
     summaries: SummarySender,
     context: Context,
@@ -127,7 +122,6 @@ impl ShardTask {
             offload_policy: OffloadPolicy::new(Instant::now()),
             key: config.key,
             shard: ReplicaShard::new(config),
-            deferred_writes: None,
             summaries,
             links: BTreeMap::new(),
             last_link_id: LinkId::default(),
@@ -179,15 +173,10 @@ impl ShardTask {
         while let Some(action) = self.shard.poll_action(now) {
             match action {
                 ReplicaAction::Disk(request) => {
-                    let DiskOperation::Write { buffers, .. } = &request.operation else {
-                        self.disk_queue.submit_request(now, request);
-                        continue;
-                    };
-                    written_bytes += buffers.iter().map(|buffer| buffer.len()).sum::<usize>();
-                    match &mut self.deferred_writes {
-                        Some(writes) => writes.push(request),
-                        None => self.disk_queue.submit_request(now, request),
+                    if let DiskOperation::Write { buffers, .. } = &request.operation {
+                        written_bytes += buffers.iter().map(|buffer| buffer.len()).sum::<usize>();
                     }
+                    self.disk_queue.submit_request(now, request);
                 }
                 ReplicaAction::RecordWitness(position) => {
                     lock_mutex(&self.witness).store_witness(position);
@@ -228,16 +217,7 @@ impl ShardTask {
         });
     }
 
-    fn schedule_next_turn(&mut self, now: Instant) -> Turn {
-        let deadline =
-            self.shard.poll_timeout().into_iter().chain(self.disk_queue.poll_timeout(now)).min();
-        let has_timeout = deadline.is_some_and(|deadline| deadline <= now);
-        self.deferred_writes.take_if(|writes| writes.is_empty() && !has_timeout);
-        if self.deferred_writes.is_some() {
-            // Unlike a yield, this makes no system call.
-            self.context.get_waker().wake_by_ref();
-            return Turn::Wait(None);
-        }
+    fn schedule_next_turn(&self, now: Instant) -> Turn {
         if self.shard.is_stopped() {
             return Turn::Exit;
         }
@@ -245,7 +225,11 @@ impl ShardTask {
             return Turn::Yield;
         }
         let close_deadlines = self.links.values().map(|entry| entry.close_deadline);
-        let deadlines = [deadline, self.offload_policy.poll_timeout()];
+        let deadlines = [
+            self.shard.poll_timeout(),
+            self.disk_queue.poll_timeout(now),
+            self.offload_policy.poll_timeout(),
+        ];
         Turn::Wait(close_deadlines.chain(deadlines).flatten().min())
     }
 }
@@ -281,21 +265,12 @@ impl Task for ShardTask {
 
     fn run_turn(&mut self) -> Turn {
         self.update_subtasks(Instant::now());
-        let deferred_writes = self.deferred_writes.take();
-        if deferred_writes.is_none() && self.links.values().any(LinkEntry::has_input) {
-            self.deferred_writes = Some(Vec::new());
-            self.receive_requests();
-        }
+        self.receive_requests();
         let now = Instant::now();
-        if self.deferred_writes.is_none() {
-            for request in deferred_writes.into_iter().flatten() {
-                self.disk_queue.submit_request(now, request);
-            }
-            if self.shard.poll_timeout().is_some_and(|deadline| deadline <= now) {
-                self.shard.handle_timeout(now);
-            }
-            self.disk_queue.handle_timeout(now);
+        if self.shard.poll_timeout().is_some_and(|deadline| deadline <= now) {
+            self.shard.handle_timeout(now);
         }
+        self.disk_queue.handle_timeout(now);
         self.execute_actions(now);
         for _ in 0..MAX_DISK_ROUNDS_PER_TURN {
             if !self.disk_queue.has_completions() {
