@@ -98,9 +98,11 @@ class Cluster:
         bench = f"{self.client} {volume} {timing}"
         if name.startswith("fio"):
             return [
-                f"fio --name=w --ioengine=nbd --uri={volume.split()[1]} --rw=randwrite --bs=4k"
-                f" --iodepth={name[3:]} --size={self.size_mib}M --time_based --output-format=json"
-                f" --ramp_time={WARMUP_S} --runtime={duration_s}"
+                (
+                    f"fio --name=w --ioengine=nbd --uri={volume.split()[1]} --rw=randwrite --bs=4k"
+                    f" --iodepth={name[3:]} --size={self.size_mib}M --time_based --output-format=json"
+                    f" --ramp_time={WARMUP_S} --runtime={duration_s}"
+                )
             ]
         if name == "tenants":
             light_commands = list_light_commands(LIGHT_VOLUME_COUNT - 1, "--rate 1000")

@@ -1,5 +1,7 @@
 # Batching and polling by the kind of client
 
+[A later entry](wake-ups.md) changes the batch interval, the limits of the loops and the test for a full queue.
+
 ## Problem
 
 The main job took 13 to 16 cores, and 2,000 writes/s took 3 to 4. Event loops polled between all frequent events.

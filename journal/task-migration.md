@@ -1,5 +1,7 @@
 # Which event loop runs a task
 
+[A later entry](wake-ups.md) raises the limits.
+
 ## Problem
 
 Each shard and each client had a fixed event loop. On a 32-core VM, a write at depth 1 then took 0.3 to

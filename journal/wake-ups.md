@@ -135,6 +135,67 @@ Each volume has 2,000 writes/s and 100 flushes/s, so nothing batches by itself. 
 - **Waiting for a second write** is the better trade, since it removes messages and not only wake-ups. It is not in the product: it adds 60% to the median of a client that has
   no queue, and it would slow a database that writes its log and then flushes.
 
-**What stands in the way of 4.5 cores.** On this VM a send costs 11 µs, not the 9 µs that the limit counts for a whole message, and a receive 2.7 µs. In a profile of 8.3 cores, `sendto` had
+**What stands in the way of 4.5 cores.** On this VM a send costs about 11 µs, and the limit counts 9 µs for a whole message. In a profile of 8.3 cores, `sendto` had
 30%, `recvfrom` 7.5% and `epoll_wait` 6%: 3.6 cores before the cipher, the copies and pipevol's own code, in which no function exceeds 1%. Each reply also has to wake its client.
 So the target needs at least two writes in each message, and the only variant that came near it had a p50 of 2.1 ms.
+
+## The pauses
+
+Fuller loops and longer batches raised the main job's p99 from 1.2 ms to between 1.7 and 2.8. `experiments/checkpoint-pace-switches.patch` applies to 6849e25. Its base also has the
+[subtasks](channels.md), the journal on tmpfs and the faster cipher. Cells are the write p99 in ms of three alternating trials, and the cores.
+
+| Variant | 80,000 writes/s | 256,000 writes/s, on 2 GiB |
+|---|---|---|
+| Release 0.5.0 | 4.79, 2.41, 2.36; 6.1–6.3 | |
+| The new batcher and balancer (`af=0`) | 2.45, 1.91, 1.65; 4.1–4.2 | 5.9, 12.4, 3.8; 14.6–15.9 |
+| A store answers first, and does its background work in another turn (`af=1`) | 6.23, 1.99, 21.3; 4.1–4.5 | |
+| That, and **checkpoint slices 3 ms apart instead of 1** (`si=3`) | 1.59, 4.54, 1.54; 4.1 | 3.0, 2.4, 2.6; 14.9–15.0 |
+| The same with batches of 280 µs | 3.81, 2.54, 1.56; 4.3–4.5 | |
+| The same with a slice for 224 blocks instead of 128 | | 12.8, 2.2, 2.6; 14.5–14.9 |
+
+- **The pace of checkpoints.** A slice is estimated at 80 µs, but on a loaded Zen 5 VM half of them took over 135 µs, and a tenth over 280. Both stores of a volume reach their checkpoints
+  together, so one slice for each in every millisecond saturated a loop that was 65% busy. Now a store gets one in 3 ms, or still one for 128 written blocks. Background work on a disk with
+  light traffic, such as the sweep after a snapshot's deletion, takes up to three times as long.
+- **Answering first** (2a1ad15) should have taken 50 to 200 µs out of each round trip. The p50 did not move, so it was reverted. The kept combination, the slower pace without it, was not timed by itself.
+- **Merges that missed the index cache** ran eight windows in one turn, because each took its slice before its page reads. With 2 GiB and a cache of 8 MiB, the largest slice had 456 µs of estimated
+  work, and now has 229. I first took this for the benchmark's pause, but its index is cached, and there the change does nothing.
+- **Freeing a backlog's receive buffers** blocked a loop for up to 20 ms in `munmap`, in a trace on a loaded VM. A loop now frees one buffer in 3 ms. This was not timed by itself.
+
+## Where the time goes after this step
+
+The `si=3` rows, in trials of 2 s on RAM disks, alternately with release 0.5.0. The host withheld up to 2.2 cores from the old version's trials with 15 volumes.
+
+| | Main job, 0.5.0 | Now | 15 volumes, 0.5.0 | Now |
+|---|---|---|---|---|
+| Write p50, ms | 0.78, 0.78, 0.79 | 0.96, 0.99, 0.95 | 0.74, 1.02, 0.74 | 0.61, 0.61, 0.55 |
+| Write p99, ms | 4.79, 2.41, 2.36 | 1.59, 4.54, 1.54 | 2.46, 4.49, 2.87 | 13.9, 2.41, 2.16 |
+| Flush p50, ms | 1.87, 1.93, 1.92 | 1.64, 1.61, 1.58 | 2.59, 3.21, 2.30 | 1.68, 1.55, 1.52 |
+| Cores; the limits are 1.45 and 2.2 | 6.14, 6.27, 6.16 | 4.07, 4.06, 4.13 | 14.7, 14.9, 15.2 | 10.0, 10.1, 9.4 |
+| Of which the controller | 2.2 | 1.4 | 6.4–6.9 | 3.9–4.1 |
+| Context switches, thousands/s | 38–39 | 24 | 121–129 | 46–55 |
+
+On another VM, release 0.5.0 had a p99 of 1.22 ms in the main job, so the new batches probably cost about 0.3 ms of p99 on a quiet host.
+`experiments/find_pauses.py` traced one second of each load, which shows why the last requests were last:
+
+| | Main job | 15 volumes |
+|---|---|---|
+| An event loop waited over 0.4 ms for a core on which another loop ran | 74 times, 60 ms | 27 times, 14 ms |
+| A client did | 15 times, 9 ms | 265 times, 173 ms |
+| Iterations of a loop above 1 ms | 43, 64 ms | 71, 107 ms |
+| Their samples | Spread like all others | A quarter in freeing memory |
+
+So about half of these pauses come from the kernel's placement of threads: it queues a woken thread behind a busy loop while other cores are idle.
+
+## What remains
+
+- **The main job takes 4.1 cores, not 2.9.** One shard would save about 0.4 to 0.8, at a p99 over 2 ms on this CPU. The journal's loop on tmpfs takes 0.15 on each replica. Letting a writeback completion wait
+  for the next batch saved 0.1 to 0.3 with injected latency; on a real disk that needs a change to the disk queue's wake-up, which is not built.
+- **Light volumes beside a saturating one are slower.** Their p50 was 1.11, 1.13 and 1.48 ms against 0.54 to 0.62, and their p99 4.8, 4.1 and 8.2 ms against 2.5, 7.3 and 3.0. The saturating volume
+  took 264,000 to 298,000 writes/s against 150,000, and the daemons 20 cores against 12, on a VM that also runs the clients. Before the subtasks, the p50 was 0.8 to 0.9 against 0.6 to 0.75, so part of
+  it comes from the fuller loops. The case is `tenants`.
+- **A 70/30 mix at depth 64 is slower:** 147,000 requests/s on 11 cores against 198,000 on 8.9 (`mixed64`, one trial; 147,000 against 180,000 before the subtasks). The polling budget and the
+  fuller loops are the suspects, and neither was isolated.
+- **A commit at depth 1 polls on six cores,** since a replica's store and its journal have a loop each. Its p50 was 0.39 ms.
+- **The long iterations of light volumes** free memory. The journal's loop releases all entries of a store at once, which is the likely source.
+- Other single trials, old against new: vhost-user-blk at 80,000 writes/s took 5.9 and 3.8 cores, at a p99 of 1.43 and 1.71 ms. fio at depth 256 reached 105,000 writes/s on both, on 6.3 and 3.8 cores.
+  A burst of 80,000 writes/s for 100 ms after idle time had a p99 of 16 and 11 ms. One volume at 2,000 writes/s took 0.82 and 0.85 cores. An idle volume has no new timer, and was not measured.
