@@ -24,9 +24,13 @@ def record_events(duration_s: str) -> Iterator[tuple[str, ...]]:
     """Yields the thread's name and id, the time, the event and its details."""
     with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
         path = f"{directory}/perf.data"
-        subprocess.run(["perf", "record", "-qa", "-o", path, "-e", EVENTS, "sleep", duration_s])
+        subprocess.run(
+            ["perf", "record", "-qa", "-o", path, "-e", EVENTS, "sleep", duration_s], check=True
+        )
         fields = ["-F", "trace:comm,tid,time,event,trace", "-F", "sw:comm,tid,time,event,ip,sym"]
-        script = subprocess.run(["perf", "script", "-i", path, *fields], capture_output=True)
+        script = subprocess.run(
+            ["perf", "script", "-i", path, *fields], capture_output=True, check=True
+        )
     matches = map(LINE.match, script.stdout.decode(errors="replace").splitlines())
     return (match.groups() for match in matches if match)
 

@@ -48,7 +48,9 @@ class Cluster:
 
     def run_command(self, arguments: str) -> str:
         command = [self.executable, *arguments.split()]
-        result = subprocess.run(command, env=self.environment, capture_output=True, text=True)
+        result = subprocess.run(
+            command, env=self.environment, capture_output=True, text=True, check=False
+        )
         if result.returncode != 0:
             raise RuntimeError(f"{command} failed: {result.stderr}")
         return result.stdout.strip()
@@ -135,7 +137,9 @@ def start_cluster(executable: str, options: argparse.Namespace) -> Iterator[Clus
     try:
         yield Cluster(executable, options.client or executable, directory, options.size_mib)
     finally:
-        subprocess.run([executable, "down", "--data-dir", directory], capture_output=True)
+        subprocess.run(
+            [executable, "down", "--data-dir", directory], capture_output=True, check=False
+        )
         shutil.rmtree(directory, ignore_errors=True)
 
 
@@ -174,7 +178,12 @@ def run_trial(cluster: Cluster, case: str, options: argparse.Namespace) -> str:
     initial, stolen_s, started_at = cluster.sample_threads(), read_stolen_seconds(), time.time()
     if options.command:
         pids = ",".join(map(str, cluster.pids.values()))
-        subprocess.run(options.command.replace("{pids}", pids), shell=True, env=cluster.environment)
+        subprocess.run(
+            options.command.replace("{pids}", pids),
+            shell=True,
+            env=cluster.environment,
+            check=False,
+        )
     time.sleep(max(0, options.duration - 0.4 - (time.time() - started_at)))
     final, elapsed_s = cluster.sample_threads(), time.time() - started_at
     stolen_cores = (read_stolen_seconds() - stolen_s) / elapsed_s
