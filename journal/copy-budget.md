@@ -77,6 +77,20 @@ The second version lost a third of its rate on the distant link, because jitter 
 now drains as soon as it meets delay. One run on a busy VM then gave 137 MiB/s. Restoring the whole window at once after each drain queued 2.9 ms in the link model, so it now
 returns with each completed transfer. The table predates these two changes.
 
+The final version (commit 3d6ef7a, built without LTO) ran only on a busy VM, with a load average of 23 to 37, three times alternately with 0.5.0:
+
+| Case | 0.5.0 | Final |
+|---|---|---|
+| Tenant fills 1 Gbit/s; uniform | 3–6; 3–12 | 30–32; 26–29 |
+| Four rebuilds beside a neighbor | 116–117; 29–30 | 107–114; 5.6–10.7 |
+| Round trip of about 2.5 ms | 51–54 | 79–90 |
+| tmpfs, fresh | 517–582; 2.3–4.1 | 496, 338, 676; 6.7, 4.6, 2.3 |
+| Check, tmpfs, fresh | 198; 2.2–3.9 | 1,303–2,118; 3.2–8.5 |
+
+So **the 137 MiB/s did not hold**; that run had real-time priority. Where cores are contended, the 85th percentile gives away most of the gain on fast and on distant links, and on tmpfs the
+final version was no faster than 0.5.0. The median gave 111 MiB/s on the distant link and 731 to 1,026 on tmpfs under a higher load, in single runs. **Time `PING_PERCENTILE = 50` by itself first.**
+One of the three uniform runs also restarted its rebuild as "too slow", against four restarts in those of 0.5.0. Why the throttle did not prevent that is not known; it is off while the target makes no progress for 50 ms.
+
 **Not met:** half of a loopback hop, or of the fresh ext4 disk, with a p99 under 2 ms. On loopback the shard's thread is the link. It receives, hashes and sends each copied block, and the tenant's
 writes wait for those turns, so rate and tail trade against each other: see the next table, whose best point is 1,566 MiB/s at 1.95 ms. Before the cheaper comparisons, that thread spent 1.4 s on each GiB, and the
 target 3.3 s, most of it in the allocation of tmpfs pages. The next steps are to move the hashing and the comparison of scans to another task, or to let the target read from the sources directly, and to keep copies out of
