@@ -50,6 +50,33 @@ So the unwritten blocks cost a tenth more bandwidth, and save about 0.15 ms and 
 that, because more than 24 unwritten blocks are never copied. The overlap gained no latency in this load, whose flushes are 2 ms apart.
 It saves 30 flushes/s, and one of four waits for a flush that meets a running commit, which a store test counts.
 
+## Where a commit's time goes
+
+A write and a flush at depth 1 on RAM disks with 100 µs of latency, from the stages of `pipevol volume stats` for one replica. The cells are
+p50/p99 in µs of one trial of 11 s each, on a 32-core VM with other load. The totals are therefore above those of the quiet VM.
+
+| | Release 0.5.0 | 1cdaceb | Limit |
+|---|---|---|---|
+| Waiting for the device | 6 requests of about 103 | 2 of 107/215 | 200 |
+| From the replica's receipt of the sync to its answer | 639/767 | 287/607 | 200 |
+| The same at the controller | 735/959 | 319/767 | 250 |
+| The write's round trip to the replicas | 57/231, before the sync | 67/303, during it | |
+| The rest: the client, its socket and the controller's tasks | About 170 | About 90 | 50 |
+| **Write and flush** | **958/1,566** | **406/1,303** | **300** |
+
+Half of a commit is now device time, and the replica adds about 70 µs of work and hops between its store and its journal. The slowest 1% are slow in every
+stage at once, so they probably waited for a core: on the quiet VM the p99 was 0.5 ms.
+
+## What stands in the way on ext4
+
+The aim was three times the disk's own synced write. On the quiet VM that write (fio, 4 KiB, `O_DSYNC`) took 0.106 to 0.131 ms, and a commit 0.72 to 0.85 ms, which is
+**5.7 to 7.6 times as long, so the aim is missed.** Without the shared flush and the protocol changes it was 7.5 to 7.9 times. Two synced writes and a round trip already take 0.3 ms there, so the
+aim leaves no time for any wake-up.
+
+I infer that wake-ups are most of the rest. The loops poll for at most 300 µs, and not after a long wait, so here they sleep: the daemons used 3 to 4 cores, against 6.5 on RAM
+disks. I did not trace it. The journal's own loop removes four wake-ups, but came after those figures, and **its latency has not been timed on a quiet machine.** Longer
+polling while a commit is pending is the next thing to try.
+
 ## The journal's own loop
 
 The shared flush first ran on a worker thread, so each round woke that thread and then the disk's loop. That loop cannot wait for a flush, because
@@ -70,6 +97,9 @@ A commit with more than 24 unwritten blocks still waits for its data first. That
 A commit that syncs segments returns to its store before its marker, which costs two wake-ups. The journal could sync those files
 itself. But the kernel reports a writeback error to only one of two concurrent syncs, and only the store knows its other syncs of that file.
 Instead, the journal knows which markers are about to come, and waits up to 200 µs so that they share a write.
+
+Overlapping commits had one bug, which a reading by another model found. A commit that waited for its data could be planned after its successor, which then took
+the sync of a newly allocated segment. The first commit became durable without it, so recovery could have needed free space (fixed in 8cef275).
 
 ## One device flush for each round
 
