@@ -1,6 +1,6 @@
 # Second reading of the test changes of 0.6.0
 
-This continues [the earlier reading](late-test-changes.md). A model that wrote none of the changes read each hunk from 36a77b4 to 06ecbb1 that changes or removes a line of a test,
+This continues [the earlier reading](late-test-changes.md). A model that wrote none of the changes read each hunk from 36a77b4 to 74fd6fb that changes or removes a line of a test,
 a checker, the simulator's faults and operator, the model or a test script. Every verdict comes from reading, unless it names a run. No change was looser without need.
 
 ## Looser
@@ -16,6 +16,7 @@ a checker, the simulator's faults and operator, the model or a test script. Ever
 | ef0b503 counts two lost mutations instead of one | Right, but the operator's count now includes an empty trim. |
 | `closed_loop_client_gets_polling_and_never_waits` allows 1 s more after a queue shrinks | This follows the design, which remembers the deepest queue for two periods. A client that lowers its depth is batched for that long. |
 | 08e4a6d waits for the first takeover before the upgrade test detaches | It avoids a real limit: after an upgrade from 0.1.0 or 0.2.0, an export that is attached before that takeover fails too. That is an error and no wrong data, and no test covers that order now. |
+| a19a7b3 tries five disk latencies in an expected failure | Easier to satisfy, as any one may show the known eviction. It keeps the old latency, and is stricter once that bug is fixed. |
 | The balancer's tests use higher loads | This follows the new thresholds. The expected moves are unchanged, and two new tests cover the thresholds. |
 
 ## As strict, or stricter
@@ -35,6 +36,8 @@ a checker, the simulator's faults and operator, the model or a test script. Ever
 | The model gains the removal barrier | As strict. No invariant changed, and the new weakness must have a counterexample. `have_continuity` is the old expression. |
 | `scripts/check-mutations` follows the moved code, and gains `accept-earlier-flush` | Each mutation breaks the same rule as before. All 32 patterns match, which was run. The mutations were not. |
 | The write batcher's tests halve the allowed batches | Stricter. The rate of 160,000 moved to a test that allows 5,333 batches/s instead of 6,667. |
+| b6d9c6c frees unused buffers one at a time in its test, and the copy budget's simulated link gains a delay | As strict. The same two buffers remain, and the old scenarios have no such delay. |
+| d3c554a adds a case with a deleted segment | Stricter. |
 | Moved helper functions and tests, new fields and new parameters | No expected value changed. |
 
 ## The new mechanisms
