@@ -12,12 +12,17 @@ The [bug reports](bugs/README.md) have their own index.
 |---|---|
 | [Where the time of one write goes](speed.md) | The first roofline and profile. A 64-byte TCP message costs as much as ten batched blocks, and no single function is the bottleneck. |
 | [The tail of the write path](write-path-tail.md) | The controller's sends dominate the CPU time, and the p99 follows the time that the VM's host withholds. |
-| [Batching and polling by the kind of client](pacing.md) | Polling helps only a client that keeps its queue full. Ending it saved no CPU time until writes were also batched. |
+| [Batching and polling by the kind of client](pacing.md) | **Superseded.** Polling helps only a client that keeps its queue full. Ending it saved no CPU time until writes were also batched. |
 | [Fifteen light volumes on one server](shared-server.md) | The tail of 15 light volumes came from scrubs that started together, not from the scheduler. |
-| [Which event loop runs a task](task-migration.md) | Tasks move between event loops by measured load, because waking an idle virtual CPU costs about 50 µs. |
+| [Which event loop runs a task](task-migration.md) | **Superseded.** Tasks move between event loops by measured load, because waking an idle virtual CPU costs about 50 µs. |
 | [Event loop, buffers and links](event-loop.md) | Why the data path uses epoll and one state machine for each task, and neither Tokio nor io_uring for sockets. |
 | [The controller daemon: what runs where](controller-daemon.md) | Connections and shards are separate tasks with mailboxes, whose cost is for each batch. |
 | [Latency by stage](stage-latency.md) | Each node summarizes its own latency samples, which shows where a stall was without a change to the protocol. |
+| [Fewer messages and wake-ups](wake-ups.md) | Fuller event loops and longer batches saved a third of the CPU time. Waking a shard once for each batch gained nothing, and light neighbors became slower. |
+| [One sequence, many channels](channels.md) | One shard with its work on bytes in other tasks beats several shards on one link. The store's task is the serial limit. It has the design of channels. |
+| [A flush costs two device waits](flush-path.md) | A flush takes two device waits and six messages, and the syncs of one round share a device flush. |
+| [Riding out a slow disk](slow-disk.md) | A staging ring that grows with the load rides out a slow disk. It also explains why the flush p99 of 0.5.0 was seconds. |
+| [The cipher of TLS records](record-cipher.md) | ring is faster on CPUs with VAES and without AVX-512, and AWS-LC on the others. |
 
 ## The store and its disk
 
@@ -27,7 +32,7 @@ The [bug reports](bugs/README.md) have their own index.
 | [The store's CPU time per request](store-cpu.md) | A two-level B-tree and prefetching made the memtable cheaper, and the targets were still missed. |
 | [The store's log and recovery](store-recovery.md) | The durable marker lives outside the log, so that recovery can tell a torn tail from damage. |
 | [Finding free space](free-space.md) | **Superseded.** Filling holes beat compaction, which wrote each block 2.3 to 2.6 times. |
-| [The staging ring and the one-round commit](staging-ring.md) | A replica acknowledges from a ring in shared memory, so a write waits for no device. |
+| [The staging ring and the one-round commit](staging-ring.md) | **Superseded.** A replica acknowledges from a ring in shared memory, so a write waits for no device. |
 | [One journal for each disk](disk-journal.md) | One journal for each disk holds the tail of every store's log, so that small flushes share a sync. |
 | [Disk backend](disk-backend.md) | When a disk uses inline calls, io_uring or worker threads, and why syncs never use io_uring's pool. |
 | [Local index damage](index-damage.md) | A bad index page loses only the range that it maps. Queries derive the loss, and only a checkpoint records it. |
@@ -49,6 +54,8 @@ The [bug reports](bugs/README.md) have their own index.
 | [A host that is restored with its memory](restored-memory.md) | Which restores of a host with its memory leave evidence, and which cannot. |
 | [A node's memory and descriptors](memory-budget.md) | A volume may use as much memory as stays free, which bounds a node without fixed shares. |
 | [Failing a backlog within one timeout](backlog-timeouts.md) | A circuit breaker on each connection fails a backlog within one I/O timeout. |
+| [One budget for copies and checks](copy-budget.md) | One budget of bytes for each link and disk paces every copy and check, with a floor for which tenants slow down. |
+| [Changed blocks](changed-blocks.md) | A diff compares the versions that two snapshots read, so reverts and deletions need no rule. |
 
 ## The manager and operations
 
@@ -69,6 +76,12 @@ The [bug reports](bugs/README.md) have their own index.
 | [Monitoring, the package and the runbook](operations.md) | What a real Prometheus, the Debian package and drills of the runbook found. |
 | [A fleet of real processes on one machine](fleet.md) | Real daemons held at 400 servers on one machine, and failed at 1,000. |
 | [Command times at ten times the size](command-times.md) | Of 43 commands at ten times the usual size, only a drain grew faster than its input. |
+| [Each part of the manager's state has one owner](manager-ownership.md) | Each part of the manager's state has one owner, and 1,000 seed traces stayed identical. |
+| [Rebalancing counts the bytes that a move adds and frees](rebalancing.md) | A move is judged by the bytes that it adds and frees, so clones no longer grow. |
+| [Mixed versions](mixed-versions.md) | A versioned codec and a feature level let a cluster roll from the previous release. |
+| [Planned stops](planned-stops.md) | A replica serves until its eviction is committed, and `cluster restart` rolls the nodes. A controller's handover is not built. |
+| [Backups](backups.md) | Packs of 4 KiB blocks with an index for each region make an increment of 1% cost 1%. Full backups and restores miss their speed targets. |
+| [Repair on a fleet of 60 VMs](fleet-repair.md) | On 60 VMs, release 0.5.0 used 4 to 25% of its links for repair. |
 
 ## Clients
 
@@ -95,6 +108,7 @@ The [bug reports](bugs/README.md) have their own index.
 | [The faults of release 0.2.0, before and after](fault-rows.md) | The faults of release 0.2.0, each run before and after its fix. |
 | [Second reading of changed tests](test-replacements.md) | A second reading of changed tests, and the allowances that it tightened. |
 | [Second reading of the last test changes](late-test-changes.md) | The continuation of that reading. |
+| [Second reading of the test changes of 0.6.0](test-changes-0.6.md) | A second reading of the tests that 0.6.0 changed, and of its new mechanisms. |
 | [Three rules without a test](missing-tests.md) | Three rules that had no test. None hid a bug. |
 | [A rebuild test timed out on an overloaded host](slow-rebuild-test.md) | A test that timed out on an overloaded host was slow, not stuck. |
 | [Untried leads](untried-leads.md) | Suspicions that nobody has confirmed. |

@@ -1,5 +1,7 @@
 # Batching and polling by the kind of client
 
+> **Superseded.** [A later entry](wake-ups.md) has the present batch interval and the polling budget.
+
 [A later entry](wake-ups.md) changes the batch interval, the limits of the loops and the test for a full queue.
 
 ## Problem

@@ -1,5 +1,7 @@
 # The staging ring and the one-round commit
 
+> **Superseded.** The ring now [grows with the load](slow-disk.md), and [a commit has two rounds](flush-path.md).
+
 The ring now grows with its load: see [slow-disk.md](slow-disk.md).
 
 **Problem.** Each acknowledgement waited for a device that short runs kept busy, and a flush for two rounds of syncs.

@@ -1,5 +1,7 @@
 # Which event loop runs a task
 
+> **Superseded.** [A later entry](wake-ups.md) has the present limits for packing and shedding tasks.
+
 [A later entry](wake-ups.md) raises the limits.
 
 ## Problem

@@ -91,6 +91,7 @@ These are from [a review of the new mechanisms](test-changes-0.6.md#the-new-mech
   the stop may end unsynced more often.
 - The empty trim of an eviction counts as a write in `volume accept-loss`, and may keep a replica that has no other further write.
 - A restore counts progress in whole regions of 1 GiB. If one takes over two minutes, a single transient error in the first region fails the job.
+- While versions are mixed, a leader of 0.5.0 drops `host_generation`, `lock_id` and `creation_epoch` from a record that it rewrites. Nobody has checked that each then errs to the safe side.
 - The simulator's nodes of the previous release run the current store and controller, so only the upgrade tests show what 0.5.0 does with a new kind of request.
 
 ## Not tested

@@ -7,12 +7,10 @@ Each report gives the symptom, the cause, the fix with its cost, and the test.
 All or part of each is a [known issue](../../docs/known-issues.md).
 
 - [A repeated revert that had succeeded answers that nothing was changed (open)](applied-revert-reports-refusal.md)
-- [After a recovery, a takeover marks an empty block of two intact members as lost](awaited-members-get-lost-mark.md)
 - [A cleanly stopped export failed when it moved](clean-stop-then-move-fails-export.md)
 - [A working member on a congested link is evicted in favour of one whose disk hangs: open](congested-member-evicted-for-hung-disk.md)
 - [A controller node accepted more volumes than it could serve](controller-overload.md)
 - [After a power loss, a damaged member can serve in place of intact ones](damaged-newest-member-serves-alone.md)
-- [A damaged, unacknowledged write makes its block unreadable after a recovery](damaged-write-after-recovery.md)
 - [A rebuilt replica joined although its check found other contents](diverged-target-joins.md)
 - [Read errors on an index page became a permanent loss](index-read-error-becomes-loss.md)
 - [On full disks, the log's reserve ran out and every read failed](log-reserve-runs-out.md)
@@ -23,6 +21,7 @@ All or part of each is a [known issue](../../docs/known-issues.md).
 - [QEMU waited without a bound after the controller's host crashed](qemu-hangs-after-host-crash.md)
 - [A recovery listed a loss for each queued rebuild](queued-rebuild-counts-as-loss.md)
 - [A rebuild gives each clone a private copy](rebuild-multiplies-clone-space.md)
+- [After a metadata recovery, a finished restore's volume was deleted](recovered-restore-deletes-volume.md)
 - [A recovered volume waited for a member that it did not need](recovery-awaits-dead-member.md)
 - [A member that reconnects on a saturated network makes writes time out](restarted-member-lags-on-congested-link.md)
 - [A restore during an upgrade from 0.2.0 fails a cleanly stopped export](restore-after-upgrade-fails-export.md)
@@ -57,6 +56,7 @@ A report also gives any smaller limits that its fix has left.
 - [`PipevolDataLost` missed an event after a change of leader](alerts-miss-leader-change.md)
 - [The advised disk removal selected the healthy disk](ambiguous-disk-path.md)
 - [An attach recorded its export on a removed node](attach-on-removed-node.md)
+- [After a recovery, a takeover marks an empty block of two intact members as lost](awaited-members-get-lost-mark.md)
 - [A backup just after a recovery from 0.1.0 lists a false loss](backup-keeps-unverified-stores.md)
 - [One unreadable sector lost 64 blocks](bad-sector-loses-adjacent-blocks.md)
 - [A test of `pipevol bench` passed only on a slow machine](bench-test-needs-slow-machine.md)
@@ -84,6 +84,7 @@ A report also gives any smaller limits that its fix has left.
 - [A flipped bit in the export cache sent requests to other blocks](damaged-export-cache.md)
 - [A damaged log hid from a recovery that an evicted replica had rejoined](damaged-log-hides-rejoin.md)
 - [A store that did not open blocked a takeover that needed another shard of its replica](damaged-store-blocks-takeover.md)
+- [A damaged, unacknowledged write makes its block unreadable after a recovery](damaged-write-after-recovery.md)
 - [A dead connection held the volume's limit on requests in flight](dead-connection-holds-inflight-limit.md)
 - [A killed member on a saturated network was evicted too late for the waiting writes](dead-member-stays-on-saturated-network.md)
 - [A delayed retirement gave up the only intact copy](delayed-retirement.md)
@@ -158,7 +159,6 @@ A report also gives any smaller limits that its fix has left.
 - [Reads alone evicted healthy members](reads-evict-members.md)
 - [A rebuild retried a block whose loss was accepted](rebuild-retries-accepted-loss.md)
 - [A rebuild erased blocks that its source had lost](rebuild-spreads-lost-range.md)
-- [After a metadata recovery, a finished restore's volume was deleted](recovered-restore-deletes-volume.md)
 - [A recovered volume waited for a replica that was evicted before the backup](recovery-awaits-evicted-replica.md)
 - [A recovery could delete a clone that was unfinished at the backup](recovery-deletes-unreadable-clone.md)
 - [A lossy recovery missed a replaced controller host if the metadata lacked the attach](recovery-misses-replaced-controller-host.md)
@@ -210,6 +210,7 @@ A report also gives any smaller limits that its fix has left.
 - [A slow reader was closed as stalled](slow-reader-closed.md)
 - [A replica with repeated short pauses rejoined again and again](slow-replica-rejoins.md)
 - [A few bytes kept a buffer of 32 MiB](small-input-keeps-large-buffer.md)
+- [On a small tmpfs, the staging ring left no space for witnesses](small-tmpfs-has-no-witness.md)
 - [A forced snapshot attach revoked the volume's TLS credential](snapshot-attach-revokes-volume-credential.md)
 - [A node kept an executed deletion order, and refused the next replica](stale-deletion-order-blocks-rebuild.md)
 - [An old eviction removed the only living member](stale-eviction-removes-last-survivor.md)
