@@ -67,6 +67,20 @@ The main job for 60 s on 8 GiB, with one replica on ext4, alternately with the p
 Runs 1 and 3 each counted one eviction. Their longest writes took 8 and 19 ms, so it presumably happened in the saturating load that aged the volume.
 The host decides run 2, so it does not show what the limit gains. The parts were not timed separately.
 
+The final version has not had that trial. With it, 30 s of a saturating writer on ext4 evicted nobody (busy, one run).
+
+Injected stalls on RAM disks, with the final version, on 3 GiB for 5 or 6 s (one run each, at a load average of 15 to 55). No member was evicted.
+
+| Load | Fault | Write p99 in 0.5.0, ms | Now | Controller's peak, MiB: 0.5.0; now |
+|---|---|---|---|---|
+| 80,000 writes/s | The syncs of two of three members stall for 1 s | 583 | 20 | 219; 391 |
+| 80,000 writes/s | Their whole disks stall for 1 s | 916 | 171 | 203; 411 |
+| 256,000 writes/s, two members, four shards | Syncs stall for 50 ms each second | 16 | 22 | 174; 345 |
+| The same | Syncs stall for 500 ms | 311 | **312** | 602; 746 |
+
+The last row gains nothing, and the cause is not known. One guess is the first use of the controller's memory, which unlike the ring is not touched ahead of need.
+A replica's resident memory was 4.3 to 4.6 GiB in these runs, against 0.13 in 0.5.0, because the saturating load that aged the volume had just sized its ring.
+
 ### Where the time goes
 
 | | Run 1 | Limit |
@@ -94,6 +108,8 @@ So writes no longer wait for the disk, and flushes do. In a slow period the devi
 
 ## What remains
 
+- The flush target, and three clean trials of 60 s on the final version.
+- A stall of 500 ms on both of two members still delays writes at 256,000/s.
 - A saturating writer still builds a backlog of 2 s before it is slowed down, and its volume's flushes wait for that. In 0.5.0 the backlog was at most 32 MiB.
 - A volume covers a stall only for a quarter of its data, and only for a sixteenth of the disk's free space.
 - A device that completes under about 4 MiB/s needs over 5 s for one sync behind the window, and counts as dead beside faster members.
