@@ -120,6 +120,37 @@ A first version, which started at 85% and stopped at 1.1 cores, ran on the event
 **One shard is worse in two rows, so the default stays at two.** In two of its runs the peak and the cores were those of a
 replica without subtasks. A task of a saturated volume also waits for the others, and can stay below 85%, so the limit is now 75%.
 
+The limits of 75% and 0.9 cores were then measured on commit 5ed98e6, against the same binary without subtasks or a heavy volume's
+limits (`PV_INLINE=1`). Runs took 2 s, and the host withheld some CPU time in the first. Volumes have two shards unless stated.
+
+| Load | Without subtasks | With them | With limits of 60% and 0.75 cores |
+|---|---|---|---|
+| 256,000/s: p99, ms | 201, 8.1, 17 | 140, 5.2, 1.91 | 2.07, 1.79, 2.56 |
+| The same with zipf addresses | | 105, 1.91, 1.99 | 1.86, 1.82, 2.12 |
+| 256,000/s: cores | 9.5, 8.3, 8.9 | 18.9, 14.9, 14.2 | 14.5, 14.4, 14.3 |
+| 80,000/s: p99, ms; cores | 1.63, 2.94, 2.08; 3.8–4.7 | 1.78, 1.87, 1.52; 3.7–4.6 | |
+| Depth 1,024: thousands of writes/s | 268, 299, 277 | 229, 310, 311 | 324, 309, 330 |
+| The same with four shards | 294, 415, 407 | **251, 265, 269** | |
+| Depth 1,024: thousands of reads/s | 401, 630, 567 | **437, 510, 532** | |
+| Depth 64: thousands of writes/s | 148, 182, 164 | **98, 102, 127** | |
+
+**Subtasks slowed clients that keep their queue full.** Their rate follows their latency, which each further task raises. A shard
+therefore has no subtasks while a client's queue is full. **That rule is not timed yet,** and the heavy volume's limits may explain a part of the
+loss. It also denies a single shard its higher peak, and a steady client that falls far behind runs without subtasks until it has caught up.
+A better rule would compare the rates with and without them. The lower limits look better, but were not run at 80,000 writes/s.
+
+### Where the time goes
+
+The main job at 256,000 writes/s with two shards and subtasks, in the third run above:
+
+| | |
+|---|---|
+| Cores, and the counted limit of 18 µs a write | 14.2, and 4.6 |
+| The typical write, and the slowest 1% | 1.16 ms, and 1.91 ms |
+| Share of the time in turns, on the controller | NBD 72%; each shard 33%; each of six links 49% |
+| On a replica, for each of two shards | Link 41%; store 49%; tmpfs writes 23% |
+| Why the last were last | The client's send is 0.23 ms late at its p99, and the NBD task is the busiest. The rest is inferred to be queues and about twelve wake-ups in series. |
+
 ### Checks
 
 `experiments/subtask-switches.patch` applies to commit 25e610e. With its `PV_RANDOM=1`, every shard moves its links and writes at random

@@ -132,13 +132,6 @@ impl<S: Message + Send + 'static, R: Message + Send + 'static> OffloadableLink<S
         Ok(Location::Owner(link))
     }
 
-    /// Extends [`Context::allow_polling`] to the subtask.
-    pub fn allow_polling(&self) {
-        if let Location::Subtask(task) = &self.location {
-            task.context.allow_polling();
-        }
-    }
-
     /// Whether `receive` and `poll_frame` have work that no further event announces.
     pub fn is_readable(&self) -> bool {
         !self.incoming.is_empty()

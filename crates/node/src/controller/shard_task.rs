@@ -80,9 +80,9 @@ impl Task for ShardTask {
             }
             ShardInput::AllowPolling(PollingScope::Controller) => self.context.allow_polling(),
             ShardInput::AllowPolling(PollingScope::AllNodes) => {
+                self.offload_policy.record_full_queue(now);
                 self.context.allow_polling();
                 for ReplicaLink { link, .. } in &mut self.links {
-                    link.allow_polling();
                     link.queue_frame(Frame {
                         epoch: Epoch::default(),
                         message: Request::AllowPolling,

@@ -77,7 +77,7 @@ impl LinkEntry {
         &mut self,
         id: LinkId,
         shard: &mut ReplicaShard,
-        allow_polling: impl Fn(),
+        mut allow_polling: impl FnMut(),
     ) -> Result<(), LinkError> {
         if !std::mem::take(&mut self.has_buffered_frames) {
             self.link.receive()?;
@@ -95,10 +95,7 @@ impl LinkEntry {
                 Request::Open(_) => {
                     return Err(io::Error::other("the controller sent a second Open").into());
                 }
-                Request::AllowPolling => {
-                    allow_polling();
-                    self.link.allow_polling();
-                }
+                Request::AllowPolling => allow_polling(),
                 _ => shard.handle_request(now, id, frame),
             }
         }
@@ -156,13 +153,14 @@ impl ShardTask {
     }
 
     fn receive_requests(&mut self) {
-        let allow_polling = || {
+        let mut allow_polling = || {
+            self.offload_policy.record_full_queue(Instant::now());
             self.context.allow_polling();
             self.disk_queue.allow_polling();
         };
         self.links.retain(|id, entry| {
             !entry.has_input() || {
-                let result = entry.deliver_frames(*id, &mut self.shard, allow_polling);
+                let result = entry.deliver_frames(*id, &mut self.shard, &mut allow_polling);
                 check_link_result(&mut self.shard, *id, result)
             }
         });
