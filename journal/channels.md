@@ -158,6 +158,15 @@ in each window, whatever its load. In that mode, two runs of `pipevol soak` (2.3
 `scripts/check-promises` (1.6 million requests) found no violation. Seven deliberate bugs, in the order of frames, the wake-ups, the bound on input,
 the check for progress and the end of the write task, each failed a test in `io/tests`.
 
+## Subtasks stop when they are needed most
+
+Commit 3baa031 stops offloading while a client keeps its queue full, because subtasks had cost such a client a third of its rate. That restored depth 64:
+151,000 to 168,000 writes/s, against 89,000 to 162,000 for 0.5.0 ([every trial](../docs/performance.md#ram-disks)).
+
+It probably has a trap. A client with a fixed rate that falls behind also keeps its queue full, so it loses the subtasks just when it needs them to catch up. Of nine trials at 200,000 or
+256,000 writes/s, four took 11.8 to 14.8 cores, as with subtasks, and had a p99 of 2.1 to 39 ms. The other five took 8.3 to 9.9 cores, as without them, and had 114 to 1,086 ms.
+That is inferred from the cores, and the policy's state was not recorded. The next step is to decide by the queue's depth as well: at depth 1,024 the latency of a subtask costs no rate.
+
 ## Design of channels
 
 Channels let one shard do what two do with subtasks, on 10.5 cores instead of 14.5, and keep one shard's cost at low rates. They also

@@ -2,6 +2,78 @@
 
 They include the only measurements of a peer, of two cores, and of the store's space and recovery.
 
+## The figures that release 0.5.0 published
+
+**In the best short trials on a real disk, the main job has a p99 of about 1.6 ms on 5.7 cores.** Other trials below reached
+hundreds of milliseconds or more, some of them on a quiet host. **No trial of a minute or more has met 2 ms:** pipevol and the model both fell behind, probably because the VM's disk was throttled.
+[The journal](write-path-tail.md) has the bottleneck.
+
+### Method
+
+Commit 108ea5a alternates with release 0.2.0 and [the model](../docs/benchmarking.md#the-control) on 32-core Zen 3 VMs, in the
+[reference layout](../docs/benchmarking.md#the-reference-layout), with default settings. Unless stated, the load has uniform 4 KiB writes over NBD, and a trial lasts
+3 to 10 s on an aged volume of 1 or 2 GiB. The 15 volumes have 68 MiB each.
+
+```
+scripts/benchmark main main-20k main-2k --model MODEL --baseline BINARY --distribution uniform --frontend nbd --size 2G --duration 6s --warmup 1s
+```
+
+A cell lists every trial. An asterisk marks a latency during which the host withheld 0.2 cores or more; that was not recorded for the last seven rows.
+The model missed 2 ms in every trial of the main job, so these VMs do not decide the target.
+
+### Results
+
+| Case | Figure | pipevol | Its cores | Release 0.2.0 | Its cores | Model |
+|---|---|---|---|---|---|---|
+| Main job: 80,000 writes/s, 500 flushes/s, a stalling replica | p99, ms | 1,537\*, 1.61, 3.36 | 5.7–5.9 | 2.88, 1,644, 481 | 5.9–12.4 | 23, 296, 409 |
+| | Flush p50, ms | 6.4\*, 1.7, 1.8 | | 4.3, 9.2, 3.1 | | 2.0, 98, 107 |
+| On 8 GiB for 60 s, on a second VM | p99, s | 1.4, 2.5, 10 | 4.8–5.2 | 10, 12, 12 | 5.0–5.4 | 0.46, 0.51, 6.9 |
+| The same with zipf addresses | p99, s | 3.2, 1.3 | 4.9–5.2 | | | 7.5, 6.6 |
+| Two copies of 16 GiB there, for five minutes, with a new snapshot in each | p99, s | 2.0 | 4.4 | | | |
+| Through vhost-user-blk | p99, ms | 1.54, 65, 7.1\* | 5.3–5.7 | 3.5, 4.9, 2,540\* | 6.3–12.1 | |
+| With five shards | p99, ms | 1.50, 1.48, 30\* | 9.5–10.0 | 212\*, 3.1, 4.3 | 8.3–11.6 | |
+| On xfs, on a loop device | p99, ms | 330\*, 641\*, 167 | 5.2–6.1 | 680\*, 3.1, 242\* | 7.0–10.4 | |
+| On a new 500 GB volume | p99, ms | 48\*, 4.2, 4.4 | 5.6–6.0 | 179\*, 100\*, 30\* | 10.1–11.5 | |
+| At 120,000 writes/s | p99, ms | 1.96, 2.40, 1.97 | 6.3–6.7 | 104, 75, 175 | 11.2–12.9 | |
+| The same with three shards | p99, ms | 1.48, 1.61, 1,334\* | 7.0–8.5 | | | |
+| At 20,000 writes/s | p99, ms | 2.4, 183, 3.0\* | 3.6–3.9 | 4.3, 4.0, 3.8 | 3.4 | 3.9\*, 11\*, 0.78 |
+| At 2,000 writes/s | p99, ms | 0.80, 1.01, 6.0\* | 1.1–1.6 | 9.6\*, 1.5, 88\* | 1.4–1.8 | 6.3\*, 0.77, 4.4\* |
+| 15 volumes, each at 2,000 writes/s | Highest p99, ms | 3.4\*, 38\*, 1.42 | 12.2–13.3 | 3.3\*, 2.6, 3.4 | 16.9–17.4 | |
+| Each at 500 writes/s | Highest p99, ms | 47\*, 22\*, 1.68 | 3.6–7.7 | 2.4, 50\*, 23\* | 6.7–9.2 | |
+| 14 of those beside a saturating volume | Highest p99, ms | 1.85, 32\*, 1.78 | 9.2–10.2 | 2.4, 2.4, 2.5 | 13.5–14.4 | |
+| Writes at depth 256 | Per second | 63k, 176k, 165k | 4.8–9.5 | 90k, 74k, 90k | 5.2–8.5 | |
+| Commits at depth 1 | Per second | 2,089, 1,622, 1,972 | 3.9–4.3 | 1,019, 945, 884 | 2.4–3.4 | |
+| Writes at depth 1, five shards | Per second | 6,561, 8,841, 7,593 | 4.1 | 3,199, 4,255, 5,118 | 3.4–4.0 | |
+| Reads at depth 256, five shards | Per second | 162k, 574k, 192k | 14–22 | 559k, 605k, 232k | 15–22 | |
+| Peak writes on tmpfs, five shards | Per second | 416k, 421k, 334k | 20–23 | 410k, 183k, 385k | 10–21 | |
+| A replica is killed in the main job | Longest write, ms | 130, 20, 21 | | 11, 422, 8.5 | | |
+| It is paused | Longest write, ms | 417, 420, 420 | | 498, 1,365, 480 | | |
+
+Without a fault, pipevol had three evictions: two in the 8 GiB trials, and one in the last trial at 20,000 writes/s. Release 0.2.0 had two.
+
+Use `--shards 3` for a volume that needs more than about 100,000 writes/s. Each further shard costs cores at lower rates.
+
+### The flush marker
+
+A flush waits for a second sync, that of its marker, which is written to two files. The figures above were measured without that wait.
+**It nearly doubles the median latency of a flush at low rates.** These are three alternating runs of commit 2ec9230 and release 0.4.0
+on an idle 32-core VM, with all three replicas on one ext4 disk. They include the cost of every other change since that release.
+
+```
+pipevol bench --data-dir /var/tmp --size 256M --duration 3s --warmup 1s FLAGS
+```
+
+| `FLAGS` | Figure | pipevol | Release 0.4.0 |
+|---|---|---|---|
+| `--workload flush --queue-depth 1` | Write and flush, p50, ms | 1.35 / 1.38 / 1.29 | 0.75 / 0.84 / 0.66 |
+| `--rate 20000 --flush-rate 500` | Flush, p50, ms | 3.3 / 3.9 / 2.7 | 1.6 / 1.8 / 1.6 |
+| | Flush, p99, ms | 10.4 / 10.5 / 8.1 | 8.5 / 10.6 / 19.5 |
+| | Write, p99, ms | 1.4 / 2.5 / 1.6 | 3.4 / 2.3 / 1.3 |
+| `--rate 80000 --flush-rate 500` | Flush, p50, ms | 47 / 17 / 25 | 48 / 38 / 7 |
+| | Write, p99, ms | 5.0 / 3.1 / 4.6 | 10.2 / 14.0 / 2.1 |
+| `--queue-depth 256` | Writes per second | 85k / 91k / 100k | 76k / 77k / 85k |
+| `--workload read --queue-depth 256` | Reads per second | 123k / 137k / 142k | 111k / 118k / 114k |
+
 ## The main job in release 0.3.0
 
 Uniform 4 KiB writes and 500 flushes/s over NBD, in the [reference layout](../docs/benchmarking.md#the-reference-layout), on an aged 2 GiB volume.

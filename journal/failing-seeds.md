@@ -22,6 +22,7 @@ commit; a later commit may give the seed another schedule. Models diagnosed them
 | d259a13 | 100,000 from 564139634646 | 1 | That unreadable write (564139673976) |
 | d736b2b | 100,000 from 813964125006 | 0 | |
 | 36a77b4 | 200,000 | 2 | An `EIO` after a crash of every process and a recovery (684855456174), whose outline is that of the unreadable write, and a [disk that stayed full](#a-replaced-disk-that-stayed-full) (684855449552) |
+| 3baa031 | 200,000 from 987381342878 | 4 | All follow a [recovery that accepted a loss](#four-seeds-after-a-lossy-recovery), and are open |
 
 Two open bugs can still fail a seed: that unreadable write, and the two members with damaged last writes. So can the two false reports that follow.
 The replays of the six seeds of 643f3c7 and d259a13 show each cause, so none of those verdicts is only probable.
@@ -66,3 +67,13 @@ On 0c606d2, 5,000 seeds missed two. Neither a checker nor the schedules had beco
 In seed 684855449552, another program kept a disk full, and that disk was then replaced by an old image. The checkers took the fault for ended, as
 the image had free space. But the simulated program belonged to the node and not to the image, so it filled the new disk too, and writes rightly got `ENOSPC`.
 The replacement now ends the fault. No checker changed. `replaced_disk_is_no_longer_filled_by_another_program` gives the same violation without that.
+
+## Four seeds after a lossy recovery
+
+These fail on 3baa031. None returned wrong data. Each was only outlined from its replay, has no directed test, and was not run on an earlier commit.
+
+| Seed | Violation | What the replay shows |
+|---|---|---|
+| 987381449195, 987381524735 | The volumes never settle | Every volume is healthy. A replica is kept for writes that the recovery gave up, which is new in 0.6.0, and a spare has replaced it. The checker waits until no such replica is listed, and the simulated operator accepts no loss. This looks like a gap in the operator. |
+| 987381350394 | The volume stays degraded | After a truncated segment, a power loss and two rollbacks of the metadata, one member remains. Three replicas are kept for versions that it cannot read, and a fourth never finishes its rebuild. |
+| 987381365862 | An unexplained `EIO` | A segment was deleted, the metadata restored twice and the history forked. After the recovery has given up one history, no member can read a block. |

@@ -38,4 +38,4 @@ marker, and taking a bad marker file for a rollback would make an ordinary torn 
 
 **Cost.** One more durable write of 8 KiB for each marker write, beside the first. On a 32-core VM with a load average of 70, which hides any small difference, the median write and flush
 at queue depth 1 took 9.1, 6.8 and 4.4 ms, against 13.5, 7.1 and 4.2 ms in a build from before. On an idle one, the median write and flush with
-both fixes takes 1.8 times that of release 0.4.0 ([each run](../../docs/performance.md#the-flush-marker)). That comparison does not separate the two.
+both fixes takes 1.8 times that of release 0.4.0 ([each run](../earlier-figures.md#the-flush-marker)). That comparison does not separate the two.
