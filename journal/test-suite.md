@@ -53,3 +53,11 @@ withdrawal and reports that it is not running. This delays the next rebuild by o
 `original_that_returns_after_a_recovery_from_its_copy_restarts_recovery_mode` failed once on two cores. It ran `metadata recover --yes` just as the original disk
 came into use, so the plan changed between the command's two requests. The manager rightly refused it: "the losses differ from the accepted ones".
 That test and one with the same steps now wait until the plan lists that disk. Their assertions are unchanged. A model that did not write the change read it, and judged both as strict as before.
+
+## More tests at once, and a port that was taken
+
+On 32 cores, CI took 24 minutes with 4 test threads. With 12 it takes 11 from a fresh clone, including the build of the previous release.
+
+In one of three such runs, `removed_node_rejoins_only_without_its_data` failed, because its restarted replica got `EADDRINUSE` 0.6 s after the earlier process had stopped.
+Another test's cluster had probably [drawn that port](local-cluster.md) meanwhile, which more threads make more likely. The other holder was not identified, and this is not fixed.
+A port range for each test, or a reservation that lasts while a node is stopped, would end it.
