@@ -24,8 +24,16 @@ on a zombie, which lasts forever in a container without an init. Two more states
 any outgoing connection can take while the node is stopped. Choosing a port, closing it and starting
 the daemon leaves a window for another cluster. A reservation closes it: bind without `SO_REUSEADDR`,
 then set the option and never listen. Other reservations fail, and the daemon's listener succeeds.
-Once `up` has exited, a new cluster can still draw the port of a stopped node (25 pairs in 25,000
-ports for two default clusters); `up` then names the port and the file to edit.
+Once `up` has exited, no process holds the port of a stopped node, and parallel tests [did collide](test-suite.md#more-tests-at-once-and-a-port-that-was-taken).
+So `up` also leaves a claim for each port: a symbolic link in `/tmp` to its `cluster.toml`. A new cluster skips claimed ports, and removes dangling links.
+If another program takes a port, `up` names it and the file to edit. These options were rejected:
+
+| Option | Why not |
+|---|---|
+| A process that holds the reservations | `down` must leave no process. |
+| A port range for each test | It helps neither users nor two test runs on one machine. |
+| A loopback address for each cluster | Every address in the docs and scripts would change. |
+| One private directory of claims for each user id, with a lock | It was built first. Another user can create that path and so block `up`, and root shares its id with every `unshare --map-root-user`. |
 
 **Network faults use a proxy for each node.** Network namespaces and packet filters need root. A node
 advertises its proxy's address, so the daemons need no test code. Every connection comes from

@@ -59,5 +59,6 @@ That test and one with the same steps now wait until the plan lists that disk. T
 On 32 cores, CI took 24 minutes with 4 test threads. With 12 it takes 11 from a fresh clone, including the build of the previous release.
 
 In one of three such runs, `removed_node_rejoins_only_without_its_data` failed, because its restarted replica got `EADDRINUSE` 0.6 s after the earlier process had stopped.
-Another test's cluster had probably [drawn that port](local-cluster.md) meanwhile, which more threads make more likely. The other holder was not identified, and this is not fixed.
-A port range for each test, or a reservation that lasts while a node is stopped, would end it.
+That test runs `pipevol up --detach` and `down`, so no process held a reservation while its nodes were stopped. The holder in that run was not identified.
+The mechanism is confirmed: 20 clusters of 52 nodes, each stopped before the next was created, drew 16 ports twice. With the fix they drew none twice.
+A cluster now [claims its ports](local-cluster.md) on disk. The Python scripts, the S3 test server and the tests' TCP exports also released their ports too early, and now keep them.

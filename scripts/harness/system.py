@@ -92,12 +92,27 @@ def raise_open_file_limit():
 
 
 def select_free_ports(port_count):
-    """Returns distinct loopback ports that are free now."""
+    """Returns distinct loopback ports that stay reserved until this process exits.
+
+    A listener needs SO_REUSEADDR. See crates/pipevol/src/cluster/ports.rs for the mechanism.
+    """
     ports = []
     for port in random.sample(LISTEN_PORTS, len(LISTEN_PORTS)):
-        with socket.socket() as listener, contextlib.suppress(OSError):
-            listener.bind(("127.0.0.1", port))
+        if not Path(f"/tmp/.pipevol-port-{port}").is_symlink() and reserve_port(port):
             ports.append(port)
         if len(ports) == port_count:
             return ports
     raise OSError(f"fewer than {port_count} loopback ports are free in {LISTEN_PORTS}")
+
+
+def reserve_port(port: int) -> bool:
+    reservation = socket.socket()
+    try:
+        reservation.bind(("127.0.0.1", port))
+    except OSError:
+        reservation.close()
+        return False
+    reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    # The descriptor stays open until the process exits.
+    reservation.detach()
+    return True

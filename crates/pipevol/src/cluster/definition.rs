@@ -111,6 +111,11 @@ impl Definition {
         }
     }
 
+    pub fn list_ports(&self) -> Vec<u16> {
+        let addresses = self.nodes.iter().flat_map(|node| [Some(node.address), node.proxy_address]);
+        addresses.flatten().map(|address| address.port()).collect()
+    }
+
     /// Adds the nodes that `options` asks for, and returns the reservations of their ports.
     pub fn apply_options(&mut self, options: ClusterOptions) -> Result<Vec<PortReservation>> {
         options.validate()?;

@@ -93,6 +93,9 @@ impl LocalCluster {
         }
         let cluster =
             Self { _port_reservations: reservations, ..Self::open(directory, executable)? };
+        for port in cluster.definition.list_ports() {
+            ports::claim_port(port, &cluster.directory.join(DEFINITION_FILE_NAME))?;
+        }
         save_config(&cluster.get_client_config_path(), &cluster.build_client_config())?;
         Ok(cluster)
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::time::{Duration, Instant};
 
-use pipevol::cluster::reserve_ports;
+use pipevol::cluster::{PortReservation, reserve_ports};
 use pipevol_bench::{Command, CommandKind, Transport};
 
 use super::{REPLICAS, TestCluster, WAIT_TIMEOUT, wait_until};
@@ -26,6 +26,8 @@ pub struct TestExport<'a> {
     cluster: &'a TestCluster,
     pub name: String,
     pub uri: String,
+    /// Keeps the port of a TCP export while its controller is down.
+    _ports: Vec<PortReservation>,
 }
 
 impl TestCluster {
@@ -48,7 +50,7 @@ impl TestCluster {
         if kind == ExportKind::Tls {
             uri += &format!("?tls-certificates={}/tls", self.get_directory().display());
         }
-        TestExport { cluster: self, name, uri }
+        TestExport { cluster: self, name, uri, _ports: ports }
     }
 
     /// Sets the faults of all three replica nodes.

@@ -2,11 +2,11 @@
 
 use std::fs;
 use std::io::{self, Write};
-use std::net::{SocketAddr, TcpStream};
+use std::net::TcpStream;
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
 
-use pipevol::cluster::reserve_ports;
+use pipevol::cluster::{PortReservation, reserve_ports};
 use tempfile::TempDir;
 
 use super::{ChildProcess, wait_until};
@@ -16,7 +16,7 @@ pub const S3_SECRET_KEY: &str = "test-secret-key";
 
 pub struct S3Server {
     process: Option<ChildProcess>,
-    address: SocketAddr,
+    port: PortReservation,
     /// In memory, because the server refuses writes on a disk that is almost full.
     directory: TempDir,
 }
@@ -31,14 +31,14 @@ impl S3Server {
         );
         fs::write(directory.path().join("credentials"), credentials).unwrap();
         let mut server =
-            Self { process: None, address: reserve_ports(1).unwrap()[0].address, directory };
+            Self { process: None, port: reserve_ports(1).unwrap().remove(0), directory };
         server.start_process();
         server
     }
 
     pub fn start_process(&mut self) {
         let mut command = Command::new("minio");
-        command.args(["server", "--quiet", "--address", &self.address.to_string(), "data"]);
+        command.args(["server", "--quiet", "--address", &self.port.address.to_string(), "data"]);
         command.envs([("MINIO_ROOT_USER", S3_ACCESS_KEY), ("MINIO_ROOT_PASSWORD", S3_SECRET_KEY)]);
         command.envs([("MINIO_UPDATE", "off"), ("MINIO_BROWSER", "off")]);
         command.env("HOME", self.directory.path()).current_dir(&self.directory);
@@ -48,8 +48,12 @@ impl S3Server {
     }
 
     fn request_health(&self) -> io::Result<String> {
-        let mut stream = TcpStream::connect(self.address)?;
-        write!(stream, "GET /minio/health/cluster HTTP/1.0\r\nHost: {}\r\n\r\n", self.address)?;
+        let mut stream = TcpStream::connect(self.port.address)?;
+        write!(
+            stream,
+            "GET /minio/health/cluster HTTP/1.0\r\nHost: {}\r\n\r\n",
+            self.port.address
+        )?;
         io::read_to_string(stream)
     }
 
@@ -62,7 +66,7 @@ impl S3Server {
         let file = self.directory.path().join("credentials");
         format!(
             "s3://bucket/prefix --endpoint http://{} --credentials-file {}",
-            self.address,
+            self.port.address,
             file.display()
         )
     }
