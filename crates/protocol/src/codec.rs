@@ -1,8 +1,9 @@
 //! Wire format of data-path frames: a fixed header, a postcard body, then the body's block data.
+//! Since protocol 6, the body starts with the frame's number.
 
 use bytes::Bytes;
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
@@ -28,8 +29,29 @@ struct FrameHeader {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Frame<M> {
+    /// The position in the order of its link, from 1 in each direction, whichever connection it takes. It is 0
+    /// in protocol 5, and in the frames that open or end a connection.
+    pub number: u64,
     pub epoch: Epoch,
     pub message: M,
+}
+
+impl<M> Frame<M> {
+    /// The link assigns the number when it sends the frame.
+    pub fn new(epoch: Epoch, message: M) -> Self {
+        Self { number: 0, epoch, message }
+    }
+
+    pub fn map_message<N>(self, convert: impl FnOnce(M) -> N) -> Frame<N> {
+        Frame { number: self.number, epoch: self.epoch, message: convert(self.message) }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct FrameBody<M> {
+    #[serde(with = "crate::since_v6")]
+    number: u64,
+    message: M,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -52,6 +74,9 @@ pub enum FrameError {
 pub trait Message: Serialize + DeserializeOwned + Versioned + Send + 'static {
     /// Visits the message's block data in wire order.
     fn visit_data(&mut self, visitor: impl FnMut(&mut BlockData));
+
+    /// Runs in [`Frame::decode`], once the message has its block data.
+    fn finish_decoding(&mut self) {}
 }
 
 fn get_run_data(run: &mut BlockRun) -> Option<&mut BlockData> {
@@ -107,8 +132,9 @@ impl<M: Message> Frame<M> {
     ) {
         let start = head.len();
         head.resize(start + FRAME_HEADER_SIZE, 0);
+        let body = FrameBody { number: self.number, message: &self.message };
         version
-            .run_codec(|| postcard::to_io(&self.message, &mut *head))
+            .run_codec(|| postcard::to_io(&body, &mut *head))
             .expect("writing to a vector cannot fail");
         let mut block_count = 0;
         self.message.visit_data(|data| {
@@ -128,7 +154,8 @@ impl<M: Message> Frame<M> {
         checksum.copy_from_slice(&Checksum::compute(covered).0.to_le_bytes());
     }
 
-    /// Decodes exactly one frame. Its block data shares the buffer of `input`, and is not verified.
+    /// Decodes exactly one frame. Its block data shares the buffer of `input`, and only a
+    /// [`crate::VerifiedRequest`] verifies it.
     pub fn decode(version: ProtocolVersion, mut input: Bytes) -> Result<Self, FrameError> {
         if parse_frame_length(&input)? != Some(input.len()) {
             return Err(FrameError::Length);
@@ -138,7 +165,7 @@ impl<M: Message> Frame<M> {
         if Checksum::compute(&head[size_of::<U64>()..]).0 != header.checksum.get() {
             return Err(FrameError::Checksum);
         }
-        let mut message: M =
+        let FrameBody::<M> { number, mut message } =
             version.run_codec(|| postcard::from_bytes(&head[FRAME_HEADER_SIZE..]))?;
         if version < ProtocolVersion::LATEST && version < message.get_min_version() {
             return Err(FrameError::Version { required: message.get_min_version(), link: version });
@@ -153,14 +180,17 @@ impl<M: Message> Frame<M> {
         if is_truncated || !input.is_empty() {
             return Err(FrameError::Length);
         }
-        Ok(Self { epoch: Epoch(header.epoch.get()), message })
+        message.finish_decoding();
+        Ok(Self { number, epoch: Epoch(header.epoch.get()), message })
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{DiskId, OpenRequest, OwnerId, Sequence, ShardIndex, ShardKey, VolumeId};
+    use crate::{
+        DiskId, OpenRequest, OwnerId, Sequence, ShardIndex, ShardKey, VerifiedRequest, VolumeId,
+    };
 
     /// Returns a frame, its encoding, and the length of its header and body.
     fn encode_sample() -> (Frame<Request>, Vec<u8>, usize) {
@@ -170,7 +200,7 @@ mod tests {
         };
         let mutations = vec![write(7, 1, 1), Mutation::Trim(3..900), write(9, 2, 3)];
         let request = StoreRequest::Mutate { first_sequence: Sequence(5), mutations };
-        let frame = Frame { epoch: Epoch(4), message: Request::Store(request) };
+        let frame = Frame { number: 300, epoch: Epoch(4), message: Request::Store(request) };
         let (mut head, mut payload) = (Vec::new(), Vec::new());
         frame.clone().encode(ProtocolVersion::LATEST, &mut head, &mut payload);
         (frame, [head.clone(), payload.concat()].concat(), head.len())
@@ -183,9 +213,30 @@ mod tests {
         assert_eq!(Frame::decode(ProtocolVersion::LATEST, encoded.into()), Ok(frame));
     }
 
+    #[test]
+    fn protocol_5_omits_the_frame_number() {
+        let mut head = Vec::new();
+        let unnumbered = Frame::new(Epoch(1), Request::Ping);
+        let numbered = Frame { number: 7, ..unnumbered.clone() };
+        numbered.encode(ProtocolVersion::V5, &mut head, &mut Vec::new());
+        assert_eq!(Frame::decode(ProtocolVersion::V5, head.into()), Ok(unnumbered));
+    }
+
+    #[test]
+    fn decoding_a_verified_request_checks_its_blocks() {
+        let (frame, mut encoded, _) = encode_sample();
+        let decode_request = |bytes: Vec<u8>| {
+            let frame = Frame::<VerifiedRequest>::decode(ProtocolVersion::LATEST, bytes.into());
+            frame.unwrap().message.into_intact_request()
+        };
+        assert_eq!(decode_request(encoded.clone()), Some(frame.message));
+        *encoded.last_mut().unwrap() ^= 1;
+        assert_eq!(decode_request(encoded), None);
+    }
+
     fn transmit_message<M: Message>(version: ProtocolVersion, message: M) -> Result<M, FrameError> {
         let mut head = Vec::new();
-        Frame { epoch: Epoch(1), message }.encode(version, &mut head, &mut Vec::new());
+        Frame::new(Epoch(1), message).encode(version, &mut head, &mut Vec::new());
         Ok(Frame::decode(version, head.into())?.message)
     }
 
@@ -210,7 +261,7 @@ mod tests {
 
     #[test]
     fn message_of_a_later_version_than_its_link_is_refused() {
-        #[derive(Debug, PartialEq, Serialize, serde::Deserialize)]
+        #[derive(Debug, PartialEq, Serialize, Deserialize)]
         struct NewMessage;
         impl Versioned for NewMessage {
             fn get_min_version(&self) -> ProtocolVersion {

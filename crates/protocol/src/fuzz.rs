@@ -36,7 +36,7 @@ fn encode_frame(version: ProtocolVersion, frame: Frame<impl Message>) -> (Vec<u8
 fn check_mutated_frame<M: Message + Clone + Debug + PartialEq>(case: &mut Case, messages: &[M]) {
     let message = messages.choose(&mut case.random).unwrap().clone();
     let version = ProtocolVersion(case.random.random_range(PROTOCOL_VERSIONS));
-    let (mut head, payload) = encode_frame(version, Frame { epoch: Epoch(1), message });
+    let (mut head, payload) = encode_frame(version, Frame::new(Epoch(1), message));
     let mut body = head.split_off(FRAME_HEADER_SIZE);
     if case.random.random_bool(0.8) {
         case.mutate_bytes(&mut body);

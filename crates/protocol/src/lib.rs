@@ -15,6 +15,7 @@ mod message;
 mod operation;
 mod stage;
 mod status;
+mod verified_request;
 mod version;
 mod volume;
 
@@ -31,5 +32,6 @@ pub use message::*;
 pub use operation::*;
 pub use stage::*;
 pub use status::*;
+pub use verified_request::*;
 pub use version::*;
 pub use volume::*;

@@ -35,6 +35,11 @@ pub enum Request {
         through: Sequence,
         round: Round,
     },
+    /// The first request on a further connection of an open link. Answered by `ChannelJoined`. It never
+    /// fences, and never replaces a link. Since protocol 6.
+    JoinChannel(JoinRequest),
+    /// The controller sends nothing more on this channel. Answered by `LeaveChannel`. Since protocol 6.
+    LeaveChannel,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,6 +56,10 @@ pub enum Response {
     /// The node is about to stop. The replica serves until the controller closes the link, or for a
     /// bounded time. Since protocol 6.
     Stopping,
+    /// The first response on a channel. Since protocol 6.
+    ChannelJoined,
+    /// The replica sends nothing more on this channel. Since protocol 6.
+    LeaveChannel,
 }
 
 /// The recent traffic of all replicas on the sender's node, and on its disk.
@@ -83,6 +92,21 @@ pub struct OpenRequest {
     /// The highest version of the controller.
     #[serde(default, with = "crate::since_v6")]
     pub version: ProtocolVersion,
+}
+
+/// Repeats the fields of the [`OpenRequest`] that identify its link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JoinRequest {
+    pub disk: DiskId,
+    pub key: ShardKey,
+    pub owner: OwnerId,
+    pub link_number: u64,
+}
+
+impl From<&OpenRequest> for JoinRequest {
+    fn from(&OpenRequest { disk, key, owner, link_number, .. }: &OpenRequest) -> Self {
+        Self { disk, key, owner, link_number }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -101,7 +101,7 @@ impl Versioned for Request {
     fn get_min_version(&self) -> ProtocolVersion {
         match self {
             Self::Store(request) => request.get_min_version(),
-            Self::Flush { .. } => ProtocolVersion::V6,
+            Self::Flush { .. } | Self::JoinChannel(_) | Self::LeaveChannel => ProtocolVersion::V6,
             Self::Open(_) | Self::Ping | Self::Confirm | Self::AllowPolling => ProtocolVersion::V5,
         }
     }
@@ -157,7 +157,11 @@ impl Versioned for Response {
     fn get_min_version(&self) -> ProtocolVersion {
         match self {
             Self::Refused(refusal) => refusal.get_min_version(),
-            Self::Load(_) | Self::Flushed(_) | Self::Stopping => ProtocolVersion::V6,
+            Self::Load(_)
+            | Self::Flushed(_)
+            | Self::Stopping
+            | Self::ChannelJoined
+            | Self::LeaveChannel => ProtocolVersion::V6,
             Self::Store(StoreResponse::Reply { reply, .. }) => reply.get_min_version(),
             Self::Opened(_) | Self::Pong | Self::Store(StoreResponse::Progress(_)) => {
                 ProtocolVersion::V5

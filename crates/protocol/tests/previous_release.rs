@@ -16,7 +16,7 @@ fn check_fixture<M: Message + Clone + Debug + PartialEq>(fixture: &str, expected
         message.visit_data(|data: &mut BlockData| {
             data.bytes = vec![7; data.checksums.len() * BLOCK_SIZE].into();
         });
-        let frame = Frame { epoch: Epoch::new(1, 2), message };
+        let frame = Frame::new(Epoch::new(1, 2), message);
         let (mut head, mut payload) = (Vec::new(), Vec::new());
         frame.clone().encode(ProtocolVersion::V5, &mut head, &mut payload);
         let actual_head = String::from_iter(head.iter().map(|byte| format!("{byte:02x}")));

@@ -7,6 +7,7 @@
 //! `poll_action`. A driver passes a batch of inputs, drains `poll_action`, and calls
 //! `handle_timeout` at the instant that `poll_timeout` returns.
 
+pub mod channels;
 pub mod copy_budget;
 mod directory_locks;
 mod exchange;

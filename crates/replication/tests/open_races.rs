@@ -51,7 +51,7 @@ impl Replica {
     }
 
     fn send_request(&mut self, message: Request) {
-        self.shard.handle_request(self.now, LinkId(1), Frame { epoch: Epoch(1), message });
+        self.shard.handle_request(self.now, LinkId(1), Frame::new(Epoch(1), message));
         self.collect_actions();
     }
 
@@ -164,7 +164,7 @@ fn delayed_open_does_not_displace_a_newer_link() {
         accepts_loss: false,
         version: ProtocolVersion::LATEST,
     };
-    let frame = Frame { epoch: Epoch(1), message: Request::Open(request) };
+    let frame = Frame::new(Epoch(1), Request::Open(request));
     replica.shard.handle_request(replica.now, LinkId(2), frame);
     replica.collect_actions();
     assert!(matches!(replica.finish_request(&mut disk), Some(Response::Refused(_))));

@@ -174,7 +174,7 @@ fn mutated_link_hello_never_changes_the_first_frame() {
     let runtime = build_runtime();
     let mut listener = bind_listener(&runtime);
     let address = listener.get_address().unwrap();
-    let expected = Frame { epoch: Epoch(1), message: Request::Confirm };
+    let expected = Frame::new(Epoch(1), Request::Confirm);
     let mut valid_bytes = b"\0\0\x09\0\x01\x05grant".to_vec();
     expected.clone().encode(ProtocolVersion::LATEST, &mut valid_bytes, &mut Vec::new());
     run_cases(80, "Some None", |case| {

@@ -166,7 +166,7 @@ pub fn build_frame(block_count: usize) -> Frame<Request> {
     let data = BlockData::new(build_pattern(block_count, block_count * BLOCK_SIZE).into());
     let mutations = vec![Mutation::Write { first_block: 0, data }];
     let request = StoreRequest::Mutate { first_sequence: Sequence(1), mutations };
-    Frame { epoch: Epoch(1), message: Request::Store(request) }
+    Frame::new(Epoch(1), Request::Store(request))
 }
 
 #[tokio::test]

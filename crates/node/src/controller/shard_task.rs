@@ -83,10 +83,7 @@ impl Task for ShardTask {
                 self.offload_policy.record_full_queue(now);
                 self.context.allow_polling();
                 for ReplicaLink { link, .. } in &mut self.links {
-                    link.queue_frame(Frame {
-                        epoch: Epoch::default(),
-                        message: Request::AllowPolling,
-                    });
+                    link.queue_frame(Frame::new(Epoch::default(), Request::AllowPolling));
                 }
             }
             ShardInput::MeasureLinks(id) => self.controller.add_background_client(id),

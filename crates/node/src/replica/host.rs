@@ -100,8 +100,7 @@ impl ReplicaHost {
     pub fn route_link(&mut self, link: AcceptedLink) {
         let authorized = authorize_link(&link, &self.credential, &self.assignments);
         let AcceptedLink { stream, first_frame: frame, .. } = link;
-        let build_refusal =
-            |refusal| Frame { epoch: frame.epoch, message: Response::Refused(refusal) };
+        let build_refusal = |refusal| Frame::new(frame.epoch, Response::Refused(refusal));
         let (disk, key) = match authorized {
             Ok(shard) => shard,
             Err(cause) => {

@@ -217,7 +217,7 @@ impl Task for LinkTask {
     type Message = Request;
 
     fn handle_message(&mut self, _now: Instant, message: Request) {
-        self.link.queue_frame(Frame { epoch: Epoch(1), message });
+        self.link.queue_frame(Frame::new(Epoch(1), message));
     }
 
     fn run_turn(&mut self) -> Turn {

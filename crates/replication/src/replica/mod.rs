@@ -11,8 +11,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use pipevol_protocol::{
-    Epoch, Fence, Frame, Message, ProtocolVersion, Refusal, Request, Response, Sequence, ShardKey,
-    StoreError, StoreReply, StoreRequest, StoreResponse, StoreSummary, Tag,
+    Epoch, Fence, Frame, JoinRequest, ProtocolVersion, Refusal, Request, Response, Sequence,
+    ShardKey, StoreError, StoreReply, StoreRequest, StoreResponse, StoreSummary, Tag,
+    VerifiedRequest,
 };
 use pipevol_store::disk::{DiskRequest, DiskRequestId, DiskResult};
 use pipevol_store::staging::StagingRing;
@@ -148,25 +149,45 @@ impl ReplicaShard {
     }
 
     pub fn handle_request(&mut self, now: Instant, link: LinkId, frame: Frame<Request>) {
+        self.handle_verified_request(now, link, frame.map_message(VerifiedRequest::verify_request));
+    }
+
+    /// The frames of one link must arrive in the order of their numbers. See [`crate::channels`].
+    pub fn handle_verified_request(
+        &mut self,
+        now: Instant,
+        link: LinkId,
+        frame: Frame<VerifiedRequest>,
+    ) {
         let epoch = frame.epoch;
-        let result = match (frame.message, &self.session) {
+        let result = match (frame.message.into_intact_request(), &self.session) {
             _ if self.lifecycle != Lifecycle::Running => {
                 return self.actions.push_back(ReplicaAction::Close { link });
             }
             (request, Some(session)) if session.link == link => {
                 if session.is_open && session.fence.epoch == epoch {
-                    self.execute_request(now, link, request)
+                    let cause = "block data does not match its checksum";
+                    let request = request.ok_or_else(|| Refusal::InvalidRequest(cause.to_owned()));
+                    request.and_then(|request| self.execute_request(now, link, request))
                 } else {
                     Err(Refusal::InvalidRequest(format!("epoch {epoch} is not open on this link")))
                 }
             }
-            (Request::Open(request), _) => self.start_session(now, link, epoch, &request),
+            (Some(Request::Open(request)), _) => self.start_session(now, link, epoch, &request),
             // The link was refused or replaced, and is closing.
             _ => Ok(()),
         };
         if let Err(refusal) = result {
             self.refuse_link(link, epoch, refusal);
         }
+    }
+
+    /// The link that a connection joins if its first frame has `epoch` and `request`. Without one, drop it.
+    pub fn find_channel_link(&self, epoch: Epoch, request: &JoinRequest) -> Option<LinkId> {
+        let session = self.session.as_ref().filter(|session| session.is_open)?;
+        let is_same_link = session.fence == Fence { epoch, owner: request.owner }
+            && session.link_number == request.link_number;
+        (is_same_link && session.version >= ProtocolVersion::V6).then_some(session.link)
     }
 
     /// Leads to a [`ReplicaAction::PublishSummary`], unless the shard stops first. It changes nothing
@@ -300,10 +321,8 @@ impl ReplicaShard {
         &mut self,
         now: Instant,
         link: LinkId,
-        mut request: Request,
+        request: Request,
     ) -> Result<(), Refusal> {
-        let mut is_intact = true;
-        request.visit_data(|data| is_intact &= data.is_intact());
         if let Request::Store(request) = &request
             && let Some(report) = self.load_reporter.record_request(now, &self.config, request)
             && self.session.as_ref().is_some_and(|session| session.version >= ProtocolVersion::V6)
@@ -312,7 +331,9 @@ impl ReplicaShard {
         }
         let refuse = |cause: &str| Err(Refusal::InvalidRequest(cause.to_owned()));
         match request {
-            _ if !is_intact => return refuse("block data does not match its checksum"),
+            Request::JoinChannel(_) | Request::LeaveChannel => {
+                return refuse("a link's first connection is no channel");
+            }
             Request::Open(_) | Request::Store(StoreRequest::SetFence(_)) => {
                 return refuse("the fence cannot change on an open link");
             }
@@ -477,14 +498,14 @@ impl ReplicaShard {
 
     fn send_response(&mut self, message: Response) {
         if let Some(Session { link, fence, .. }) = self.session {
-            let frame = Frame { epoch: fence.epoch, message };
+            let frame = Frame::new(fence.epoch, message);
             self.actions.push_back(ReplicaAction::Send { link, frame });
         }
     }
 
     fn refuse_link(&mut self, link: LinkId, epoch: Epoch, refusal: Refusal) {
         self.handle_link_closed(link);
-        let frame = Frame { epoch, message: Response::Refused(refusal) };
+        let frame = Frame::new(epoch, Response::Refused(refusal));
         self.actions.extend([ReplicaAction::Send { link, frame }, ReplicaAction::Close { link }]);
     }
 }

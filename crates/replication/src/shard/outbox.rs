@@ -51,7 +51,7 @@ pub(super) struct Outbox {
 
 impl Outbox {
     pub fn send_request(&mut self, link: LinkId, message: Request) {
-        let frame = Frame { epoch: self.fence.epoch, message };
+        let frame = Frame::new(self.fence.epoch, message);
         self.actions.push_back(ShardAction::Send { link, frame });
     }
 

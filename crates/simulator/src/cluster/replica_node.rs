@@ -167,14 +167,14 @@ impl ReplicaNode {
     ) -> Option<LinkId> {
         let process = self.process.as_mut().filter(|_| turn.route.from.node != self.node)?;
         let reply_route = turn.route.to_reverse();
-        let Some(Message::Request(Frame { epoch, message: Request::Open(request) })) =
+        let Some(Message::Request(Frame { epoch, message: Request::Open(request), .. })) =
             turn.messages.first()
         else {
             return Some(*process.links.iter().find(|(_, route)| **route == reply_route)?.0);
         };
         if request.disk != self.disk.image.id {
             tracing::debug!("connection reached a node without the replica's disk");
-            let frame = Frame { epoch: *epoch, message: Response::Refused(Refusal::UnknownDisk) };
+            let frame = Frame::new(*epoch, Response::Refused(Refusal::UnknownDisk));
             context.environment.send_message(reply_route, Message::Response(frame));
             return None;
         }
