@@ -11,8 +11,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::{ApiError, ErrorCode, ManagerCredentials, Secret, validate_name};
 
-pub const DEFAULT_INDEX_CACHE_BYTES: u64 = 1 << 30;
-
 #[derive(Debug, thiserror::Error)]
 pub enum ConfigError {
     #[error("cannot read config file {path}: {cause}")]
@@ -158,9 +156,8 @@ pub struct ReplicaConfig {
     pub capacity_bytes: Option<u64>,
     /// The default depends on the core count.
     pub event_loop_count: Option<usize>,
-    /// Memory budget for the cached index pages of all stores.
-    #[serde(default = "get_default_index_cache_bytes")]
-    pub index_cache_bytes: u64,
+    /// Memory budget for the cached index pages of all stores. The default grows with the disks' capacity.
+    pub index_cache_bytes: Option<u64>,
     /// The default is `inline` on tmpfs, else `io_uring` if the kernel allows it, else `threads`.
     pub disk_engine: Option<DiskEngineName>,
     /// Whether block data bypasses the page cache. By default it does on a device that supports it.
@@ -197,17 +194,13 @@ fn get_default_staging_bytes() -> u64 {
     64 << 20
 }
 
-fn get_default_index_cache_bytes() -> u64 {
-    DEFAULT_INDEX_CACHE_BYTES
-}
-
 impl ReplicaConfig {
     pub fn new(node: NodeConfig, cluster: ClusterConfig, data_dirs: Vec<PathBuf>) -> Self {
         Self {
             data_dirs,
             capacity_bytes: None,
             event_loop_count: None,
-            index_cache_bytes: DEFAULT_INDEX_CACHE_BYTES,
+            index_cache_bytes: None,
             disk_engine: None,
             direct_io: None,
             journal: None,

@@ -11,10 +11,14 @@ use bytes::Bytes;
 use foldhash::fast::FixedState;
 use pipevol_protocol::Checksum;
 
+use crate::envelope::Structure;
 use crate::slot::{SLOT_BYTES, Slot};
 
 const MIN_MEMTABLE_BYTES: u64 = 64 << 10;
 const OBJECT_OVERHEAD_BYTES: u64 = 192;
+/// Every lookup in a partition needs its run descriptors, and only one of its 250 entry pages. A used
+/// descriptor therefore survives this many eviction passes, and any other object one. See `journal/cold-index.md`.
+const DESCRIPTOR_PASS_COUNT: u8 = 16;
 
 /// A client's id and the first slot of an object.
 type Key = (u64, Slot);
@@ -22,16 +26,32 @@ type Key = (u64, Slot);
 struct CachedObject {
     checksum: Checksum,
     payload: Bytes,
-    is_referenced: bool,
+    is_descriptor: bool,
+    /// The eviction passes that it survives without another use.
+    remaining_pass_count: u8,
 }
 
 impl CachedObject {
+    /// `payload` is a slice of a buffer of whole pages.
+    fn new(structure: Structure, checksum: Checksum, payload: Bytes) -> Self {
+        let is_descriptor = structure == Structure::RunDescriptor;
+        // The descriptor of a delta fills only a part of its last page.
+        let payload = if is_descriptor { Bytes::copy_from_slice(&payload) } else { payload };
+        let remaining_pass_count = if is_descriptor { DESCRIPTOR_PASS_COUNT } else { 0 };
+        Self { checksum, payload, is_descriptor, remaining_pass_count }
+    }
+
+    fn record_use(&mut self) {
+        self.remaining_pass_count = if self.is_descriptor { DESCRIPTOR_PASS_COUNT } else { 1 };
+    }
+
     fn get_memory_bytes(&self) -> u64 {
-        (self.payload.len() as u64).next_multiple_of(SLOT_BYTES) + OBJECT_OVERHEAD_BYTES
+        let unit_bytes = if self.is_descriptor { 1 } else { SLOT_BYTES };
+        (self.payload.len() as u64).next_multiple_of(unit_bytes) + OBJECT_OVERHEAD_BYTES
     }
 }
 
-/// A separately locked part of the cache, with second-chance eviction.
+/// A separately locked part of the cache, with weighted CLOCK eviction.
 #[derive(Default)]
 struct Stripe {
     objects: HashMap<Key, CachedObject, FixedState>,
@@ -45,7 +65,8 @@ impl Stripe {
             && let Some(key) = self.eviction_order.pop_front()
             && let Some(object) = self.objects.get_mut(&key)
         {
-            if std::mem::take(&mut object.is_referenced) {
+            if object.remaining_pass_count > 0 {
+                object.remaining_pass_count -= 1;
                 self.eviction_order.push_back(key);
             } else {
                 self.size_bytes -= object.get_memory_bytes();
@@ -56,7 +77,7 @@ impl Stripe {
 }
 
 struct Shared {
-    budget_bytes: u64,
+    budget_bytes: AtomicU64,
     reserved_bytes: AtomicU64,
     client_count: AtomicU64,
     next_client_id: AtomicU64,
@@ -70,8 +91,8 @@ impl Shared {
     }
 
     fn get_stripe_limit_bytes(&self) -> u64 {
-        let available_bytes = self.budget_bytes.saturating_sub(self.reserved_bytes.load(Relaxed));
-        available_bytes / self.stripes.len() as u64
+        let budget_bytes = self.budget_bytes.load(Relaxed);
+        budget_bytes.saturating_sub(self.reserved_bytes.load(Relaxed)) / self.stripes.len() as u64
     }
 }
 
@@ -85,12 +106,17 @@ impl IndexCache {
         let stripes = (0..stripe_count).map(|_| Mutex::default()).collect();
         let (reserved_bytes, client_count, next_client_id) = Default::default();
         Self(Arc::new(Shared {
-            budget_bytes,
+            budget_bytes: budget_bytes.into(),
             reserved_bytes,
             client_count,
             next_client_id,
             stripes,
         }))
+    }
+
+    /// A lower budget takes effect as objects are inserted.
+    pub fn set_budget_bytes(&self, budget_bytes: u64) {
+        self.0.budget_bytes.store(budget_bytes, Relaxed);
     }
 
     /// The part of the budget that is in use.
@@ -103,7 +129,7 @@ impl IndexCache {
 
 impl fmt::Debug for IndexCache {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "IndexCache({} bytes)", self.0.budget_bytes)
+        write!(formatter, "IndexCache({} bytes)", self.0.budget_bytes.load(Relaxed))
     }
 }
 
@@ -132,12 +158,18 @@ impl CacheClient {
     ) -> Option<T> {
         let mut stripe = self.shared.lock_stripe(self.id + u64::from(slot.0));
         let object = stripe.objects.get_mut(&(self.id, slot))?;
-        object.is_referenced = true;
+        object.record_use();
         (object.checksum == checksum).then_some(&object.payload).and_then(inspect)
     }
 
-    pub fn insert_object(&self, slot: Slot, checksum: Checksum, payload: Bytes) {
-        let object = CachedObject { checksum, payload, is_referenced: false };
+    pub fn insert_object(
+        &self,
+        structure: Structure,
+        slot: Slot,
+        checksum: Checksum,
+        payload: Bytes,
+    ) {
+        let object = CachedObject::new(structure, checksum, payload);
         let mut stripe = self.shared.lock_stripe(self.id + u64::from(slot.0));
         stripe.size_bytes += object.get_memory_bytes();
         match stripe.objects.insert((self.id, slot), object) {
@@ -154,7 +186,7 @@ impl CacheClient {
     /// The size limit of each of the two memtables of a store that has reserved `own_bytes` for
     /// them. Memtables get half of the budget: an equal share, or what other stores leave.
     pub fn get_memtable_limit_bytes(&self, own_bytes: u64) -> u64 {
-        let pool_bytes = self.shared.budget_bytes / 2;
+        let pool_bytes = self.shared.budget_bytes.load(Relaxed) / 2;
         let foreign_bytes = self.shared.reserved_bytes.load(Relaxed).saturating_sub(own_bytes);
         let equal_share_bytes = pool_bytes / self.shared.client_count.load(Relaxed);
         let limit_bytes = equal_share_bytes.max(pool_bytes.saturating_sub(foreign_bytes)) / 2;

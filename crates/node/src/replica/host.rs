@@ -25,12 +25,16 @@ use super::disk_set::{DiskChange, DiskSet};
 use super::link_authorization::authorize_link;
 use super::mount_instance::find_mount_instance;
 use super::shard_task::{ShardMessage, ShardTask, SummarySender};
+use crate::memory_size::{
+    MIN_INDEX_CACHE_BYTES, compute_buffer_share_bytes, compute_index_cache_bytes,
+};
 
 pub(super) struct ReplicaHost {
     event_loops: EventLoopPool,
     disks: DiskSet,
     shards: BTreeMap<(DiskId, ShardKey), ShardHandle>,
     index_cache: IndexCache,
+    is_cache_size_configured: bool,
     link_meter: LoadMeter,
     agent: NodeAgent,
     credential: TlsCredential,
@@ -60,7 +64,8 @@ impl ReplicaHost {
             event_loops: EventLoopPool::new(config.event_loop_count),
             disks,
             shards: BTreeMap::new(),
-            index_cache: IndexCache::new(config.index_cache_bytes as _),
+            index_cache: IndexCache::new(config.index_cache_bytes.unwrap_or(MIN_INDEX_CACHE_BYTES)),
+            is_cache_size_configured: config.index_cache_bytes.is_some(),
             link_meter: LoadMeter::default(),
             assignments: agent.get_assignments(),
             agent,
@@ -82,6 +87,14 @@ impl ReplicaHost {
             .recorders
             .register_stages(self.event_loops.get_stage_registry(), scope);
         self.disks.insert_disk(monitor);
+        if !self.is_cache_size_configured {
+            let capacity_bytes =
+                self.disks.iter_disks().map(|monitor| monitor.get_report().capacity_bytes).sum();
+            self.index_cache.set_budget_bytes(compute_index_cache_bytes(
+                capacity_bytes,
+                compute_buffer_share_bytes(),
+            ));
+        }
         for key in stores {
             if !self.send_to_shard(disk, key, ShardMessage::Inspect) {
                 let _ = self.summary_sender.send((disk, key, None));

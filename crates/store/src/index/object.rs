@@ -50,7 +50,7 @@ impl<'a> ObjectWriter<'a> {
             pages.push(page);
         }
         self.batched_page_count += pages.len();
-        self.context.cache.insert_object(pages[0], checksum, payload);
+        self.context.cache.insert_object(structure, pages[0], checksum, payload);
         ObjectRef { pages, checksum }
     }
 

@@ -98,6 +98,7 @@ impl ObjectReader<'_> {
                 Ok(payload) => {
                     if self.policy != ReadPolicy::Scrub {
                         self.context.cache.insert_object(
+                            structure,
                             object.pages[0],
                             object.checksum,
                             payload.clone(),

@@ -185,6 +185,19 @@ fn an_index_of_ten_times_the_budget_stays_within_it() {
 }
 
 #[test]
+fn a_read_takes_one_index_page_while_the_descriptors_fit_the_budget() {
+    // That is the ratio of 12 TB to 1 GiB.
+    let (size_bytes, budget_bytes) = (4 * GIB, MIB / 3);
+    let mut driver = open_filled(size_bytes, get_default_options());
+    for _ in 0..12 {
+        write_randomly(&mut driver, size_bytes, 16 * MIB, |_| {});
+        driver.send_request(StoreRequest::Checkpoint { tag: TAG }).unwrap();
+    }
+    let read_count = measure_index_reads(&mut reopen_store(driver, budget_bytes), size_bytes);
+    assert!(read_count < 1.15, "{read_count} index reads for each read");
+}
+
+#[test]
 fn many_busy_stores_share_one_budget() {
     let options = build_options(StoreTuning::default(), 6 * MIB);
     let mut drivers: Vec<_> = (0..45).map(|_| open_filled(0, options.clone())).collect();
