@@ -2,11 +2,12 @@
 //! simulator both run it.
 //!
 //! A controller node passes its assignments through an [`AssignmentTracker`] to one
-//! [`VolumeDriver`] for each volume. A replica node keeps a [`StoreInventory`], and
+//! [`VolumeDriver`] for each volume, and the requests of each client through a [`pipeline::Pipeline`]. A replica node keeps a [`StoreInventory`], and
 //! [`VolumeMarkers`] on each disk.
 
 mod assignment_tracker;
 mod markers;
+pub mod pipeline;
 mod store_inventory;
 #[cfg(test)]
 mod tests;

@@ -6,23 +6,12 @@ use std::sync::{Arc, Mutex, PoisonError, RwLock, RwLockReadGuard};
 use std::time::{Duration, Instant};
 
 use pipevol_io::lock_mutex;
+use pipevol_supervision::pipeline::SocketState;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::net::{Shutdown, shutdown};
 use smallvec::SmallVec;
 
 const PREDECESSOR_POLL_INTERVAL: Duration = Duration::from_millis(1);
-
-#[derive(Clone, Copy)]
-pub struct SocketState {
-    /// The socket had no hang-up then. On a Unix socket, the client had therefore not closed it.
-    pub open_at: Instant,
-    /// The client closed or half-closed the connection before this instant.
-    pub input_ended_before: Option<Instant>,
-    /// Both directions are closed.
-    pub has_hang_up: bool,
-    /// A later connection to a single-connection export waits for this one to end.
-    pub is_displaced: bool,
-}
 
 struct Member {
     socket: Arc<dyn AsFd + Send + Sync>,

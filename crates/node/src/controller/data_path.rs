@@ -9,18 +9,19 @@ use pipevol_api::{ExportSpec, IoCounters, VolumeAssignment};
 use pipevol_io::{EventLoopPool, Mailbox};
 use pipevol_protocol::{ExportId, ShardIndex, ShardKey, View, VolumeId};
 use pipevol_replication::{ClientId, ShardCommand, ShardReport};
+use pipevol_supervision::pipeline::{
+    ClientMemory, ClientSettings, MemoryAccount, MemoryShare, PipelineConfig, SharedCounters,
+    VolumeLimiter,
+};
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio::task::JoinSet;
 
 use super::NodeContext;
-use super::client_memory::ClientMemory;
 use super::export::{ClientTransport, NegotiatedClient};
-use super::limiter::VolumeLimiter;
 use super::link_authorization::LinkAuthorization;
 use super::local_client::LocalClient;
-use super::memory_budget::{MemoryAccount, MemoryShare};
 use super::nbd_task::NbdTask;
-use super::pipeline::{ClientInput, ClientSettings, Pipeline, PipelineConfig, SharedCounters};
+use super::pipeline::{ClientInput, create_pipeline};
 use super::shard_task::{ShardConfig, ShardInput, ShardTask};
 use super::vhost_queue_task::{CopyPause, VhostQueueTask};
 
@@ -130,14 +131,13 @@ impl DataPath {
         self.last_client = self.last_client.successor();
         let (client, counters) = (self.last_client, SharedCounters::default());
         let config = PipelineConfig {
-            volume: self.volume,
             client,
             export: export.id,
             open_at,
             view: export.view,
             snapshot_size_bytes: export.snapshot_size_bytes,
             settings: self.settings.clone(),
-            shards: self.shards.clone(),
+            shard_count: self.shards.len() as u16,
             counters: counters.clone(),
             memory: ClientMemory::new(MemoryAccount::new(&self.client_memory)),
         };
@@ -145,7 +145,8 @@ impl DataPath {
         let spawned = match transport {
             ClientTransport::Nbd(stream, transmission, connection) => {
                 self.event_loops.spawn_task(self.volume, |context, mailbox| {
-                    let pipeline = Pipeline::new(context, mailbox, config);
+                    let pipeline =
+                        create_pipeline(context, mailbox, self.volume, &self.shards, config);
                     NbdTask::new(context, stream, transmission, connection, open_at, pipeline, span)
                 })
             }
@@ -155,7 +156,7 @@ impl DataPath {
                         context,
                         queue,
                         connection,
-                        Pipeline::new(context, mailbox, config),
+                        create_pipeline(context, mailbox, self.volume, &self.shards, config),
                         self.copy_pause.clone(),
                         span,
                     )
@@ -189,20 +190,20 @@ impl DataPath {
     ) -> io::Result<LocalClient> {
         self.last_client = self.last_client.successor();
         let config = PipelineConfig {
-            volume: self.volume,
             client: self.last_client,
             export,
             open_at: Instant::now(),
             view,
             snapshot_size_bytes: Some(size_bytes),
             settings: ClientSettings { limiter: None, ..self.settings.clone() },
-            shards: self.shards.clone(),
+            shard_count: self.shards.len() as u16,
             counters: SharedCounters::default(),
             memory: ClientMemory::new(MemoryAccount::new(&self.client_memory)),
         };
         let mut client = None;
         self.event_loops.spawn_task(self.volume, |context, mailbox| {
-            let (handle, task) = LocalClient::new(context, Pipeline::new(context, mailbox, config));
+            let pipeline = create_pipeline(context, mailbox, self.volume, &self.shards, config);
+            let (handle, task) = LocalClient::new(context, pipeline);
             client = Some(handle);
             Ok(task)
         })?;

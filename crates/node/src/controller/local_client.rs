@@ -5,10 +5,10 @@ use std::time::Instant;
 
 use pipevol_io::{Context, Task, Turn};
 use pipevol_protocol::{Operation, OperationError, OperationResult};
+use pipevol_supervision::pipeline::SocketState;
 use tokio::sync::mpsc::error::TryRecvError;
 use tokio::sync::{mpsc, oneshot};
 
-use super::connection_set::SocketState;
 use super::pipeline::{ClientInput, Pipeline};
 
 type ReplySender = oneshot::Sender<OperationResult>;
@@ -53,7 +53,7 @@ impl Task for LocalClientTask {
     type Message = ClientInput;
 
     fn handle_message(&mut self, _now: Instant, message: ClientInput) {
-        self.pipeline.handle_input(message);
+        message.apply_to_pipeline(&mut self.pipeline);
     }
 
     fn run_turn(&mut self) -> Turn {

@@ -9,18 +9,15 @@ mod assignment_cache;
 mod background_client;
 mod backup_jobs;
 mod batch_timer;
-mod circuit_breaker;
-mod client_memory;
 mod connection_set;
 mod data_path;
 mod descriptor_budget;
 mod diff_queries;
 mod export;
-mod limiter;
 mod link_authorization;
 mod listener;
 mod local_client;
-mod memory_budget;
+mod memory_release;
 mod nbd_negotiation;
 mod nbd_prover;
 mod nbd_task;
@@ -30,7 +27,6 @@ mod supervisor;
 mod vhost_queue_task;
 mod vhost_server;
 mod volume_task;
-mod write_batcher;
 
 use std::io;
 use std::net::SocketAddr;
@@ -44,11 +40,12 @@ use pipevol_api::{
 use pipevol_io::{EventLoopPool, LinkConnector};
 use pipevol_protocol::{BootId, Checksum};
 use pipevol_replication::{CopyBudget, ShardLimits};
+use pipevol_supervision::pipeline::MemoryBudget;
 use tokio::net::TcpListener;
 
 use self::assignment_cache::AssignmentCache;
 use self::listener::SocketDirectory;
-use self::memory_budget::{MemoryBudget, compute_default_budget_bytes};
+use self::memory_release::{compute_default_budget_bytes, release_memory_after_bursts};
 use self::supervisor::Supervisor;
 use crate::directory::{compute_lock_id, lock_directory};
 use crate::health::{HealthListenError, start_health_server};
@@ -133,7 +130,7 @@ pub async fn run_controller(
     let result = tokio::select! {
         () = shutdown => Ok(()),
         () = supervisor.follow_assignments() => Ok(()),
-        () = memory_budget.release_memory_after_bursts() => Ok(()),
+        () = release_memory_after_bursts(&memory_budget) => Ok(()),
         result = accept_readiness_probes(node.listen) => result,
     };
     supervisor.stop_volumes().await;

@@ -7,8 +7,8 @@ use bytes::Bytes;
 use pipevol_frontend::nbd::{ClientMessage, ReplyContext, ReplyWriter, Transmission};
 use pipevol_io::{Connection, Context, SendQueue, Stream, Task, Turn};
 use pipevol_protocol::Operation;
+use pipevol_supervision::pipeline::SocketQueues;
 
-use super::client_memory::SocketQueues;
 use super::connection_set::ConnectionHandle;
 use super::nbd_prover::NbdProver;
 use super::pipeline::{ClientInput, Pipeline};
@@ -39,7 +39,7 @@ impl Task for NbdTask {
     type Message = ClientInput;
 
     fn handle_message(&mut self, _now: Instant, message: ClientInput) {
-        self.pipeline.handle_input(message);
+        message.apply_to_pipeline(&mut self.pipeline);
     }
 
     fn run_turn(&mut self) -> Turn {

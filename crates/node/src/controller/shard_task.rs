@@ -10,12 +10,11 @@ use pipevol_replication::{
     ClientId, CopyBudget, LinkId, ShardAction, ShardCommand, ShardController, ShardLimits,
     ShardReport, ShardRequest,
 };
+use pipevol_supervision::pipeline::{MemoryAccount, PollingScope};
 use tokio::sync::mpsc;
 
 use super::link_authorization::LinkAuthorization;
-use super::memory_budget::MemoryAccount;
 use super::pipeline::ClientInput;
-use super::write_batcher::PollingScope;
 use crate::link_timer::LinkTimer;
 
 pub enum ShardInput {

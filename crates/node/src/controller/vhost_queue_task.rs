@@ -59,7 +59,7 @@ impl Task for VhostQueueTask {
     type Message = ClientInput;
 
     fn handle_message(&mut self, _now: Instant, message: ClientInput) {
-        self.pipeline.handle_input(message);
+        message.apply_to_pipeline(&mut self.pipeline);
     }
 
     fn run_turn(&mut self) -> Turn {

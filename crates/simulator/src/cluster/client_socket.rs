@@ -2,10 +2,10 @@
 
 use std::time::Instant;
 
-use pipevol_checker::OperationId;
-use pipevol_replication::RequestRouter;
+use pipevol_supervision::pipeline::SocketState;
 
 use super::Context;
+use super::client_task::Pipeline;
 use crate::environment::Time;
 use crate::message::{Endpoint, Message, Route};
 use crate::random::RandomExt;
@@ -29,12 +29,20 @@ pub(super) struct ClientSocket {
     pub has_input_ended: bool,
     pub stalled_until: Time,
     has_pending_probe: bool,
+    /// What the server knows.
+    state: SocketState,
 }
 
 impl ClientSocket {
-    pub fn new(endpoint: Endpoint) -> Self {
+    pub fn new(endpoint: Endpoint, open_at: Instant) -> Self {
         let (is_closed, has_input_ended, stalled_until, has_pending_probe) = Default::default();
-        Self { endpoint, is_closed, has_input_ended, stalled_until, has_pending_probe }
+        let state = SocketState {
+            open_at,
+            input_ended_before: None,
+            has_hang_up: false,
+            is_displaced: false,
+        };
+        Self { endpoint, is_closed, has_input_ended, stalled_until, has_pending_probe, state }
     }
 
     pub fn send_input(&self, context: &mut Context, message: Message) {
@@ -50,7 +58,7 @@ impl ClientSocket {
     pub fn handle_message(
         &mut self,
         context: &mut Context,
-        router: &mut RequestRouter<OperationId>,
+        pipeline: &mut Pipeline,
         message: Message,
     ) {
         match message {
@@ -62,36 +70,35 @@ impl ClientSocket {
             }
             Message::ProbeAcknowledged(sent_at) => {
                 self.has_pending_probe = false;
-                router.handle_open_proof(sent_at);
+                self.state.open_at = sent_at;
             }
-            Message::ConnectionReset => router.handle_connection_closed(),
+            Message::ConnectionReset => self.state.has_hang_up = true,
             Message::ConnectionClosed => {
                 self.has_input_ended = true;
-                router.handle_connection_closed();
+                self.state.has_hang_up = true;
             }
             message => unreachable!("a router received {message:?}"),
         }
+        pipeline.handle_socket_state(self.state);
     }
 
-    /// Gives `router` the proof that is available at `now`, and obtains the one that it requests.
-    pub fn update_proof(
-        &mut self,
-        context: &mut Context,
-        router: &mut RequestRouter<OperationId>,
-        now: Instant,
-    ) {
+    /// Gives `pipeline` the proof that is available at `now`, and obtains the one that it requests.
+    pub fn update_proof(&mut self, context: &mut Context, pipeline: &mut Pipeline, now: Instant) {
         match context.config.transport {
-            Transport::UnixSocket if self.is_closed => router.handle_connection_closed(),
+            Transport::UnixSocket if self.is_closed => self.state.has_hang_up = true,
             Transport::UnixSocket => {
-                router.handle_open_proof(now);
-                // A proof must be later than its request, and no virtual time may have passed since.
-                context.environment.set_timer(self.endpoint, router.get_proof_request());
+                self.state.open_at = now;
             }
-            Transport::Tcp if router.get_proof_request().is_some() && !self.has_pending_probe => {
+            Transport::Tcp if pipeline.needs_open_proof() && !self.has_pending_probe => {
                 self.has_pending_probe = true;
                 self.send_segment(context, Message::Probe(now));
             }
             Transport::Tcp => {}
+        }
+        pipeline.handle_socket_state(self.state);
+        if context.config.transport == Transport::UnixSocket && pipeline.needs_open_proof() {
+            // A proof must be later than its request, and no virtual time may have passed since.
+            context.environment.set_timer(self.endpoint, Some(now));
         }
     }
 

@@ -1,18 +1,48 @@
-//! One client connection and its [`RequestRouter`].
+//! One client connection and its [`Pipeline`].
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
+use std::task::Waker;
 use std::time::{Duration, Instant};
 
 use pipevol_api::ExportSpec;
 use pipevol_checker::{OperationId, Request};
-use pipevol_protocol::{ExportId, Operation, OperationResult, OwnerId, View, VolumeId, VolumeSpec};
-use pipevol_replication::{ClientId, RequestRouter, RouterAction, RouterConfig};
+use pipevol_protocol::{
+    ExportId, Operation, OperationResult, OwnerId, ShardIndex, View, VolumeId, VolumeSpec,
+};
+use pipevol_replication::{ClientId, ShardRequest};
+use pipevol_supervision::pipeline::{
+    self, ClientMemory, ClientSettings, MemoryAccount, MemoryBudget, MemoryShare, PipelineConfig,
+    PipelineOutput,
+};
 
 use super::Context;
 use super::client_socket::ClientSocket;
 use crate::checkers::{CheckResult, Invocation, completion};
 use crate::environment::{Time, Turn};
 use crate::message::{Endpoint, Machine, Message, NodeId, Route};
+
+/// No connection waits for the node's memory.
+const MEMORY_BUDGET_BYTES: u64 = 1 << 40;
+
+pub(super) type Pipeline = pipeline::Pipeline<OperationId, ShardBatches>;
+
+#[derive(Default)]
+pub(super) struct ShardBatches {
+    queued: Vec<(ShardIndex, ShardRequest)>,
+    sent: Vec<(ShardIndex, ShardRequest)>,
+}
+
+impl PipelineOutput for ShardBatches {
+    fn queue_request(&mut self, shard: ShardIndex, request: ShardRequest) {
+        self.queued.push((shard, request));
+    }
+
+    fn send_batches(&mut self) {
+        self.sent.append(&mut self.queued);
+    }
+
+    fn report_drained(&mut self) {}
+}
 
 #[derive(Clone, Copy, Debug)]
 pub struct ClientInfo {
@@ -46,17 +76,20 @@ pub enum RequestQueue {
 struct PendingOperation {
     /// Absent for an operation that bypasses the history, or that the client has abandoned.
     invocation: Option<Invocation>,
-    /// Absent until the router has received the operation.
+    /// Absent until the pipeline has taken the operation.
     deadline: Option<Instant>,
 }
 
 pub(super) struct ClientTask {
     pub export_id: pipevol_protocol::ExportId,
     info: ClientInfo,
-    config: RouterConfig,
+    shard_count: u16,
+    io_timeout: Duration,
     socket: ClientSocket,
     shard_queues_stalled_until: Time,
-    router: RequestRouter<OperationId>,
+    /// The requests that have arrived, and that the pipeline has not taken.
+    input: VecDeque<(OperationId, Operation)>,
+    pipeline: Pipeline,
     operations: BTreeMap<OperationId, PendingOperation>,
 }
 
@@ -70,13 +103,12 @@ impl ClientTask {
     ) -> Self {
         let (export, view, size_bytes) =
             (export.id, export.view, export.snapshot_size_bytes.unwrap_or(spec.size_bytes));
-        let (id, open_at) = (ClientId::default(), context.environment.read_clock(node));
         let (io_timeout, shard_count) =
             (Duration::from_millis(spec.io_timeout_ms), spec.shard_count);
         Self::open_connection(
             context,
             ClientInfo {
-                id,
+                id: ClientId::default(),
                 node,
                 owner,
                 volume: spec.id,
@@ -85,27 +117,50 @@ impl ClientTask {
                 size_bytes,
                 outstanding_count: 0,
             },
-            RouterConfig { client: id, export, open_at, view, size_bytes, shard_count, io_timeout },
+            shard_count,
+            io_timeout,
         )
     }
 
     /// Opens another connection to the same export.
     pub fn connect_again(&self, context: &mut Context) -> Self {
-        Self::open_connection(context, self.info, self.config)
+        Self::open_connection(context, self.info, self.shard_count, self.io_timeout)
     }
 
-    fn open_connection(context: &mut Context, info: ClientInfo, config: RouterConfig) -> Self {
-        let ClientInfo { node, owner, size_bytes, .. } = info;
+    fn open_connection(
+        context: &mut Context,
+        info: ClientInfo,
+        shard_count: u16,
+        io_timeout: Duration,
+    ) -> Self {
+        let ClientInfo { node, owner, export, view, size_bytes, .. } = info;
         let (id, open_at) =
             (ClientId(context.environment.allocate_id()), context.environment.read_clock(node));
         context.client_change_count += 1;
+        let share = MemoryShare::new(&MemoryBudget::new(MEMORY_BUDGET_BYTES).clients);
+        let config = PipelineConfig {
+            client: id,
+            export,
+            open_at,
+            view,
+            snapshot_size_bytes: None,
+            settings: ClientSettings { size_bytes, io_timeout, limiter: None },
+            shard_count,
+            counters: Default::default(),
+            memory: ClientMemory::new(MemoryAccount::new(&share)),
+        };
         Self {
             export_id: info.export,
             info: ClientInfo { id, ..info },
-            config,
-            socket: ClientSocket::new(Endpoint { node, machine: Machine::Router(owner, id) }),
+            shard_count,
+            io_timeout,
+            socket: ClientSocket::new(
+                Endpoint { node, machine: Machine::Router(owner, id) },
+                open_at,
+            ),
             shard_queues_stalled_until: Time::ZERO,
-            router: RequestRouter::new(RouterConfig { client: id, open_at, size_bytes, ..config }),
+            input: VecDeque::new(),
+            pipeline: Pipeline::new(open_at, config, Default::default(), Waker::noop().clone()),
             operations: BTreeMap::new(),
         }
     }
@@ -144,7 +199,8 @@ impl ClientTask {
     pub fn set_head_size(&mut self, size_bytes: u64) {
         if self.info.view == View::Head {
             self.info.size_bytes = size_bytes;
-            self.router.set_size(size_bytes);
+            let io_timeout = self.io_timeout;
+            self.pipeline.set_settings(ClientSettings { size_bytes, io_timeout, limiter: None });
         }
     }
 
@@ -171,33 +227,44 @@ impl ClientTask {
         let now = context.environment.read_clock(node);
         for message in turn.messages {
             match message {
-                Message::Submit(id, operation) => {
-                    let deadline = Some(now + self.config.io_timeout);
-                    self.operations.entry(id).and_modify(|pending| pending.deadline = deadline);
-                    self.router.submit(now, id, operation);
-                }
-                Message::ShardReply(reply) => self.router.handle_reply(reply),
-                message => self.socket.handle_message(context, &mut self.router, message),
+                Message::Submit(id, operation) => self.input.push_back((id, operation)),
+                Message::ShardReply(reply) => self.pipeline.handle_reply(reply),
+                message => self.socket.handle_message(context, &mut self.pipeline, message),
             }
         }
-        self.socket.update_proof(context, &mut self.router, now);
-        self.router.handle_timeout(now);
-        while let Some(action) = self.router.poll_action() {
-            match action {
-                RouterAction::Submit { shard, request } => {
-                    let route =
-                        Route::for_machines(node, machine, Machine::Shard(self.info.owner, shard));
-                    let (message, start) =
-                        (Message::ShardRequest(request), self.shard_queues_stalled_until);
-                    context.environment.send_message_after(route, message, start);
-                }
-                RouterAction::Complete { context: id, result } => {
-                    self.complete_operation(context, now, id, result)?;
-                }
+        self.socket.update_proof(context, &mut self.pipeline, now);
+        let mut results = Vec::new();
+        loop {
+            self.pipeline.advance(now, |id, result| results.push((id, result)));
+            if self.input.is_empty() || !self.pipeline.has_capacity(0) {
+                break;
             }
+            self.submit_input(now);
         }
-        context.environment.set_timer(endpoint, self.router.poll_timeout());
+        if self.input.is_empty() {
+            self.pipeline.handle_empty_input(now);
+        }
+        for (shard, request) in self.pipeline.get_output().sent.drain(..) {
+            let route = Route::for_machines(node, machine, Machine::Shard(self.info.owner, shard));
+            let (message, start) =
+                (Message::ShardRequest(request), self.shard_queues_stalled_until);
+            context.environment.send_message_after(route, message, start);
+        }
+        for (id, result) in results {
+            self.complete_operation(context, now, id, result)?;
+        }
+        context.environment.set_timer(endpoint, self.pipeline.poll_timeout());
         Ok(())
+    }
+
+    fn submit_input(&mut self, now: Instant) {
+        while self.pipeline.has_capacity(0)
+            && let Some((id, operation)) = self.input.pop_front()
+        {
+            let deadline = Some(now + self.io_timeout);
+            self.operations.entry(id).and_modify(|pending| pending.deadline = deadline);
+            self.pipeline.submit_request(now, id, operation);
+        }
     }
 
     fn complete_operation(

@@ -70,6 +70,7 @@ impl WriteBatcher {
     }
 
     /// `write_bytes` is absent unless the request is a write without FUA. Any other request is urgent.
+    #[inline]
     pub fn record_request(&mut self, write_bytes: Option<u64>) {
         self.client_queue.record_request(write_bytes.is_none());
         self.rate_window.request_count += 1;
@@ -80,6 +81,7 @@ impl WriteBatcher {
     }
 
     /// `depth` counts the unanswered requests. Returns a scope after each window with a full queue.
+    #[inline]
     pub fn record_depth(&mut self, now: Instant, depth: usize) -> Option<PollingScope> {
         let elapsed = now - self.rate_window.started_at;
         if elapsed >= RATE_WINDOW_DURATION {
@@ -93,6 +95,7 @@ impl WriteBatcher {
     }
 
     /// Returns whether the queued requests leave now.
+    #[inline]
     pub fn poll_dispatch(&mut self, now: Instant) -> bool {
         if self.batch.request_count == 0 {
             return true;
@@ -107,11 +110,13 @@ impl WriteBatcher {
         true
     }
 
+    #[inline]
     pub fn get_deadline(&self) -> Option<Instant> {
         (self.batch.request_count > 0).then(|| self.dispatched_at + self.interval)
     }
 
     /// Until this time, or the next reply, the frontend should take no request from the client.
+    #[inline]
     pub fn get_input_pause_end(&self, now: Instant) -> Option<Instant> {
         self.get_hold_end(now).filter(|_| self.has_frequent_requests && self.urgent_until <= now)
     }

@@ -63,6 +63,7 @@ impl ClientMemory {
     }
 
     /// Whether a connection that holds `used_bytes` may read another request.
+    #[inline]
     pub fn has_capacity(&self, used_bytes: u64) -> bool {
         match self.reservation {
             Reservation::Absent => self.account.is_below_limit(used_bytes),
@@ -72,6 +73,7 @@ impl ClientMemory {
     }
 
     /// Returns whether the next request, which has `payload_bytes`, may be received.
+    #[inline]
     pub fn reserve_payload(&mut self, payload_bytes: u64) -> bool {
         if payload_bytes <= MAX_UNRESERVED_BYTES
             || self.reservation == Reservation::Granted(payload_bytes)
@@ -87,11 +89,13 @@ impl ClientMemory {
     }
 
     /// The next request has been received.
+    #[inline]
     pub fn end_reservation(&mut self) {
         self.reservation = Reservation::Absent;
     }
 
     /// Takes effect in [`Self::update_usage`].
+    #[inline]
     pub fn set_request_bytes(&mut self, request_bytes: u64) {
         self.request_bytes = request_bytes;
     }
@@ -129,6 +133,7 @@ impl ClientMemory {
     }
 
     /// When to call [`Self::update_usage`] and [`Self::check_stall`] again.
+    #[inline]
     pub fn poll_timeout(&self) -> Option<Instant> {
         self.next_check_at
     }

@@ -9,27 +9,15 @@ use std::collections::VecDeque;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::task::Waker;
-use std::time::Duration;
 
-use pipevol_io::lock_mutex;
+use super::lock_mutex;
 
-use crate::memory_size::compute_buffer_share_bytes;
-
-const MIN_DEFAULT_BUDGET_BYTES: u64 = 1 << 30;
 /// Each account may use this much outside the budget, so no volume stops another's ordinary requests.
 const MIN_ACCOUNT_BYTES: u64 = 2 << 20;
 /// The limit while another account of the volume waits. One more unreserved request adds no charge.
 const YIELDING_ACCOUNT_BYTES: u64 = MIN_ACCOUNT_BYTES / 4;
 /// Usage is charged in these steps, so that a request seldom writes to shared memory.
 const CHARGE_STEP_BYTES: u64 = 1 << 20;
-const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
-/// A burst has ended after this many low samples. The event loops have freed their unused buffers by then.
-const SAMPLE_COUNT: usize = 5;
-const MIN_RELEASE_BYTES: u64 = 32 << 20;
-
-pub fn compute_default_budget_bytes() -> u64 {
-    compute_buffer_share_bytes().max(MIN_DEFAULT_BUDGET_BYTES)
-}
 
 /// Has two pools of equal size, so that stalled syncs block no read, and unread replies no write.
 pub struct MemoryBudget {
@@ -46,19 +34,9 @@ impl MemoryBudget {
         Self { clients: create_pool(), shards: create_pool() }
     }
 
-    /// Returns freed memory to the kernel after each burst. The allocator would keep it.
-    pub async fn release_memory_after_bursts(&self) {
-        let (mut burst_bytes, mut samples) = (0, [0; SAMPLE_COUNT]);
-        for index in (0..SAMPLE_COUNT).cycle() {
-            tokio::time::sleep(SAMPLE_INTERVAL).await;
-            samples[index] = self.clients.take_peak_bytes() + self.shards.take_peak_bytes();
-            let peak_bytes = samples.into_iter().fold(0, u64::max);
-            if burst_bytes >= 2 * peak_bytes + MIN_RELEASE_BYTES {
-                burst_bytes = 0;
-                let _ = tokio::task::spawn_blocking(pipevol_io::release_free_memory).await;
-            }
-            burst_bytes = burst_bytes.max(peak_bytes);
-        }
+    /// The highest usage of the two pools since the previous call.
+    pub fn take_peak_bytes(&self) -> u64 {
+        self.clients.take_peak_bytes() + self.shards.take_peak_bytes()
     }
 }
 
@@ -132,6 +110,7 @@ impl MemoryAccount {
     }
 
     /// Reads no shared memory while `used_bytes` is below [`YIELDING_ACCOUNT_BYTES`].
+    #[inline]
     pub fn is_below_limit(&self, used_bytes: u64) -> bool {
         used_bytes < YIELDING_ACCOUNT_BYTES
             || (!self.has_other_waiter() && used_bytes < self.get_limit_bytes())

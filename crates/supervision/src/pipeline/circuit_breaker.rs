@@ -38,6 +38,7 @@ pub struct CircuitBreaker {
 }
 
 impl CircuitBreaker {
+    #[inline]
     pub fn handle_success(&mut self, now: Instant) {
         self.last_success_at = Some(now);
     }

@@ -6,8 +6,9 @@ use std::task::Waker;
 use std::time::{Duration, Instant};
 
 use pipevol_api::VolumeLimits;
-use pipevol_io::lock_mutex;
 use pipevol_replication::ClientId;
+
+use super::lock_mutex;
 
 /// Unused rate accumulates for this long, so that a late timer does not lower the rate.
 const BURST_DURATION: Duration = Duration::from_millis(50);
