@@ -7,6 +7,9 @@ use pipevol_protocol::Operation;
 
 use crate::support::*;
 
+/// Below the limit at which a connection is no longer read, so that every request reaches the shards.
+const MAX_CONNECTION_DEPTH: usize = 2000;
+
 /// `read_rates` are the reads per second of each disk.
 fn start_limited_disks(read_rates: [u32; 3]) -> CheckResult<Simulation> {
     let mut simulation = start_empty_volume(ClusterConfig::default(), VolumeConfig::default())?;
@@ -25,13 +28,16 @@ fn run_reads(
     queue_depth: usize,
     duration: Duration,
 ) -> CheckResult<usize> {
-    let client = simulation.get_client();
+    let first_client = simulation.get_client();
     let mut read_count = simulation.cluster.count_outstanding_requests();
     let deadline = simulation.cluster.get_time() + duration;
     while simulation.cluster.get_time() < deadline {
         for _ in simulation.cluster.count_outstanding_requests()..queue_depth {
             let offset = (read_count % 256) as u64 * BLOCK_BYTES;
             let operation = Operation::Read { offset, length: BLOCK_BYTES };
+            let client = (simulation.cluster.iter_clients())
+                .find(|client| client.outstanding_count < MAX_CONNECTION_DEPTH);
+            let client = client.unwrap_or_else(|| simulation.cluster.add_connection(&first_client));
             simulation.cluster.submit_unchecked_operation(&client, operation);
             read_count += 1;
         }
