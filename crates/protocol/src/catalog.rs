@@ -119,11 +119,18 @@ impl Catalog {
     /// The catalog of a clone of `snapshot`: the same data, and no snapshots or intents.
     pub fn derive_clone(&self, snapshot: SnapshotId) -> Option<Self> {
         self.get_generation(View::Snapshot(snapshot))?;
-        let mut catalog = Self { completed_intent: IntentId::default(), ..self.clone() };
+        let mut catalog = self.clone();
         catalog.apply_change(CatalogChange::Revert(snapshot), Sequence(0));
-        catalog.snapshots.clear();
+        Some(catalog.derive_head_clone())
+    }
+
+    /// The same for a clone of the head, which continues its generation.
+    #[must_use]
+    pub fn derive_head_clone(&self) -> Self {
+        let mut catalog =
+            Self { head: self.head, branches: self.branches.clone(), ..Self::default() };
         catalog.prune_branches();
-        Some(catalog)
+        catalog
     }
 
     pub fn find_branch(&self, generation: Generation) -> Option<usize> {

@@ -260,6 +260,9 @@ pub enum StoreRequest {
     /// Answered by `Differences`: the blocks in which `snapshot` has another version than `base`, or in which
     /// either is lost. It reads only the index. From protocol 6 on.
     ListDifferences { tag: Tag, base: SnapshotId, snapshot: SnapshotId, range: BlockRange },
+    /// As `Clone`, for the head of a store that gets no writes. With `seed_lineage`, the new store has that lineage and
+    /// neither a position nor a fence, so it is only a starting point for a rebuild. From protocol 6 on.
+    CloneHead { tag: Tag, volume: VolumeId, seed_lineage: Option<Box<Lineage>> },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -434,6 +437,16 @@ impl BlockRun {
 }
 
 impl StoreRequest {
+    /// The tag of a request that creates the store of another volume, and that volume.
+    pub fn get_clone_target(&self) -> Option<(Tag, VolumeId)> {
+        match self {
+            Self::Clone { tag, volume, .. } | Self::CloneHead { tag, volume, .. } => {
+                Some((*tag, *volume))
+            }
+            _ => None,
+        }
+    }
+
     /// The tag of a request that is answered by a [`StoreResponse::Reply`].
     pub fn get_tag_mut(&mut self) -> Option<&mut Tag> {
         match self {
@@ -448,6 +461,7 @@ impl StoreRequest {
             | Self::Repair { tag, .. }
             | Self::SetLostRange { tag, .. }
             | Self::Clone { tag, .. }
+            | Self::CloneHead { tag, .. }
             | Self::GetUsage { tag } => Some(tag),
             Self::Mutate { .. }
             | Self::Sync { .. }

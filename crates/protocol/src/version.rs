@@ -130,7 +130,7 @@ impl Versioned for StoreRequest {
             | Self::GetUsage { .. }
             | Self::Discard
             | Self::Checkpoint { .. } => ProtocolVersion::V5,
-            Self::ListDifferences { .. } => ProtocolVersion::V6,
+            Self::ListDifferences { .. } | Self::CloneHead { .. } => ProtocolVersion::V6,
         }
     }
 }

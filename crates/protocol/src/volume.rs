@@ -133,4 +133,27 @@ pub enum IntentAction {
     ChangeCatalog(CatalogChange),
     /// Creates the stores of `volume` on the disks of the healthy set that completes the intent.
     Clone { snapshot: SnapshotId, volume: VolumeId },
+    /// As `Clone`, for the head of a base volume, which never has an export. From feature level 6 on.
+    CloneBase { volume: VolumeId },
+    /// Gives `volume` a stale store on `disk` that shares the data of this base volume, so that its rebuild copies only
+    /// what differs. It has no effect unless `disk` is a member without a store of `volume`. From feature level 6 on.
+    Seed { volume: VolumeId, disk: DiskId },
+}
+
+impl IntentAction {
+    /// The other volume whose stores this action creates.
+    pub fn get_target(self) -> Option<VolumeId> {
+        match self {
+            Self::Seed { volume, .. } => Some(volume),
+            _ => self.get_clone(),
+        }
+    }
+
+    /// The volume that this action creates.
+    pub fn get_clone(self) -> Option<VolumeId> {
+        match self {
+            Self::Clone { volume, .. } | Self::CloneBase { volume } => Some(volume),
+            Self::ChangeCatalog(_) | Self::Seed { .. } => None,
+        }
+    }
 }

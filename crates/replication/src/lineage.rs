@@ -109,6 +109,13 @@ pub(crate) fn build_diverged_lineage() -> Lineage {
     Lineage { epoch_ends: Vec::new(), rebuild: Some(marker) }
 }
 
+/// The lineage of a store that starts with the contents of a base. A rebuild compares all its blocks, and it
+/// ranks as an empty store does, so not even a salvage selects it.
+pub(crate) fn build_seed_lineage() -> Lineage {
+    let marker = RebuildMarker { has_diverged: true, ..RebuildMarker::default() };
+    Lineage { epoch_ends: Vec::new(), rebuild: Some(marker) }
+}
+
 /// The sequence through which the target of `plan` has every mutation, if all that it holds is in the
 /// source's history.
 pub(crate) fn find_exact_prefix(plan: &Lineage) -> Option<Sequence> {

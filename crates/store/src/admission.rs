@@ -11,7 +11,7 @@ use pipevol_protocol::{
 use smallvec::smallvec;
 
 use crate::Result;
-use crate::clone::{create_clone, derive_clone_state};
+use crate::clone::{derive_clone_state, derive_head_clone_state, start_clone};
 use crate::context::Context;
 use crate::damage::increment_damage_count;
 use crate::data::read_blocks;
@@ -324,10 +324,12 @@ fn execute_request(context: &Rc<Context>, tasks: &mut Tasks, request: StoreReque
         }
         StoreRequest::Clone { tag, snapshot, volume } => {
             let state = derive_clone_state(&context.contents.borrow().metadata.state, snapshot);
-            context.maintenance.borrow_mut().clone_count += 1;
-            reply_later!(tag, context = context.clone(), {
-                create_clone(&context, volume, state).await.map(|()| StoreReply::Done)
-            });
+            reply_later!(tag, clone = start_clone(context, volume, state), clone.await);
+        }
+        StoreRequest::CloneHead { tag, volume, seed_lineage } => {
+            let source = context.contents.borrow().metadata.state.clone();
+            let state = derive_head_clone_state(&source, seed_lineage.map(|lineage| *lineage));
+            reply_later!(tag, clone = start_clone(context, volume, Some(state)), clone.await);
         }
     }
     cost_ns

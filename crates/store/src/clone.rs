@@ -3,15 +3,18 @@
 //! read-only, so they need no other record of each other.
 
 use std::cell::RefCell;
+use std::rc::Rc;
 
-use pipevol_protocol::{Checksum, Fence, ShardKey, ShardState, SnapshotId, StoreError, VolumeId};
+use pipevol_protocol::{
+    Checksum, Fence, Lineage, ShardKey, ShardState, SnapshotId, StoreError, StoreReply, VolumeId,
+};
 
 use crate::Result;
 use crate::checkpoint::run_checkpoint;
 use crate::context::{Context, Job};
 use crate::directory::{AbsentFile, Directory};
 use crate::disk::{DiskOperation, FileId, FileKind};
-use crate::index::{BLOCK_LIMIT, Index, Partition};
+use crate::index::{BLOCK_LIMIT, Index};
 use crate::log::record::{LogPosition, get_log_files};
 use crate::log::reserve::allocate_log;
 use crate::log::sync::sync_all_batches;
@@ -26,9 +29,28 @@ pub fn derive_clone_state(source: &ShardState, snapshot: SnapshotId) -> Option<S
     Some(ShardState { position: source.position, catalog, ..ShardState::default() })
 }
 
+/// See [`pipevol_protocol::StoreRequest::CloneHead`].
+pub fn derive_head_clone_state(source: &ShardState, seed_lineage: Option<Lineage>) -> ShardState {
+    let catalog = source.catalog.derive_head_clone();
+    match seed_lineage {
+        Some(lineage) => ShardState { catalog, lineage, ..ShardState::default() },
+        None => ShardState { position: source.position, catalog, ..ShardState::default() },
+    }
+}
+
 /// The source's snapshots must not change until this returns. Later writes are harmless: they go to
 /// a generation that the clone does not descend from.
-pub async fn create_clone(
+pub fn start_clone(
+    context: &Rc<Context>,
+    volume: VolumeId,
+    state: Option<ShardState>,
+) -> impl Future<Output = Result<StoreReply>> + use<> {
+    context.maintenance.borrow_mut().clone_count += 1;
+    let context = context.clone();
+    async move { create_clone(&context, volume, state).await.map(|()| StoreReply::Done) }
+}
+
+async fn create_clone(
     context: &Context,
     volume: VolumeId,
     state: Option<ShardState>,
@@ -67,7 +89,11 @@ async fn populate_directory(
     if context.contents.borrow().frozen.is_some() {
         run_checkpoint(context).await?;
     }
-    run_checkpoint(context).await?;
+    if !context.contents.borrow().active.borrow().is_empty()
+        || context.damage.borrow().needs_checkpoint()
+    {
+        run_checkpoint(context).await?;
+    }
     let source = context.contents.borrow().index.clone();
     let mut damage = (*context.contents.borrow().damage).clone();
     damage.normalize_range(&(0..BLOCK_LIMIT), &state.catalog);
@@ -80,9 +106,11 @@ async fn populate_directory(
     directory.execute_all("link file", links, AbsentFile::Ignore).await?;
 
     // The clone's first sweep drops the versions that it does not see.
-    let partitions = (source.partitions.iter().cloned())
-        .map(|partition| Partition { needs_sweep: !partition.runs.is_empty(), ..partition })
-        .collect();
+    let hides_versions = !context.contents.borrow().metadata.state.catalog.snapshots.is_empty();
+    let mut partitions = source.partitions.clone();
+    for partition in &mut partitions {
+        partition.needs_sweep |= hides_versions && !partition.runs.is_empty();
+    }
     let (segments, used_pages) = (source.segments.clone(), source.used_pages.clone());
     // Every epoch of the clone must rank above the position that it starts from.
     let metadata = StoreMetadata {

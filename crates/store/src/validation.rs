@@ -119,7 +119,8 @@ pub fn accept_request(
             );
         }
         StoreRequest::SetFence(fence) => metadata.fence = *fence,
-        StoreRequest::Clone { volume: target, .. } => {
+        StoreRequest::Clone { volume: target, .. }
+        | StoreRequest::CloneHead { volume: target, .. } => {
             require!(*target != volume, "volume {volume} cannot be its own clone");
         }
         StoreRequest::Sync { .. }

@@ -1,7 +1,7 @@
 //! What a node is told to do.
 
 use pipevol_api::{ApiError, Assignments, AssignmentsVersion, NodeIdentity, VolumeAssignment};
-use pipevol_protocol::{IntentAction, ReplicaSpec, View, VolumeSpec};
+use pipevol_protocol::{ReplicaSpec, View, VolumeSpec};
 
 use super::backups::Backups;
 use super::cluster::Cluster;
@@ -85,13 +85,14 @@ fn build_spec(cluster: &Cluster, record: &VolumeRecord) -> VolumeSpec {
         replicas: replicas.collect(),
         min_replica_count: record.min_replica_count,
         head_export: head_export.map(|export| export.spec.id),
-        replaced_export: head_export
-            .map_or(record.removed_export, |export| export.replaced_export),
+        replaced_export: head_export.map_or(record.removed_export, |export| export.replaced_export),
         has_local_client: head_export.is_some_and(|export| export.spec.has_local_client()),
-        description: cluster.volumes[&record.id].get_description(cluster.term.get_record_key()).clone(),
+        description: cluster.volumes[&record.id]
+            .get_description(cluster.term.get_record_key())
+            .clone(),
         intent: record.intents.front().copied(),
         is_clone_deleted: record.intents.front().is_some_and(|intent| {
-            matches!(intent.action, IntentAction::Clone { volume, .. } if !cluster.volumes.contains_key(&volume))
+            intent.action.get_clone().is_some_and(|id| !cluster.volumes.contains_key(&id))
         }),
         salvage_candidates: cluster.volumes[&record.id].salvage_candidates.clone(),
         salvaged_export: cluster.volumes[&record.id].salvaged_export,

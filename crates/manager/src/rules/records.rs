@@ -419,10 +419,7 @@ impl VolumeRecord {
     }
 
     pub fn iter_pending_clones(&self) -> impl Iterator<Item = VolumeId> + '_ {
-        self.intents.iter().filter_map(|intent| match intent.action {
-            IntentAction::Clone { volume, .. } => Some(volume),
-            IntentAction::ChangeCatalog(_) => None,
-        })
+        self.intents.iter().filter_map(|intent| intent.action.get_clone())
     }
 
     pub fn is_reverting(&self) -> bool {

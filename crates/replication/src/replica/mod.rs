@@ -367,12 +367,12 @@ impl ReplicaShard {
             Request::Store(_) if self.recipients.len() >= MAX_PENDING_REPLY_COUNT => {
                 return refuse("too many requests are outstanding");
             }
-            Request::Store(StoreRequest::Clone { tag, snapshot, volume }) => {
+            Request::Store(mut request) if let Some((tag, volume)) = request.get_clone_target() => {
                 let (source, locks) = (self.config.key, &self.config.directory_locks);
                 if let Some(lock) = locks.try_lock(ShardKey { volume, ..source }, source.volume) {
                     let tag = self.register_recipient(Recipient::Controller { link, tag });
                     self.clone_locks.insert(tag, lock);
-                    let request = StoreRequest::Clone { tag, snapshot, volume };
+                    request.get_tag_mut().into_iter().for_each(|own_tag| *own_tag = tag);
                     self.get_store().handle_request(now, request);
                 } else {
                     // A clone is opened only after its intent is complete, so nothing waits for this.

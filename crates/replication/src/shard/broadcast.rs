@@ -2,13 +2,14 @@
 
 use std::time::Instant;
 
-use pipevol_protocol::{SnapshotId, StoreReply, StoreRequest, VolumeId};
+use pipevol_protocol::{DiskId, SnapshotId, StoreReply, StoreRequest, Tag, VolumeId};
 
 use super::ShardController;
 use super::jobs::JobId;
 use super::peer::Role;
 use super::replica_set::{QueryKey, QueryOutcome};
 use crate::exchange::{AttemptStep, Failure, LinkId, Report};
+use crate::lineage::build_seed_lineage;
 
 /// Repeated until all of its replicas answer.
 #[derive(Clone, Copy)]
@@ -17,11 +18,34 @@ pub(super) enum Broadcast {
     SyncRebuilt(LinkId),
     SyncPromoted(LinkId),
     SyncDiverged(LinkId),
-    Clone { snapshot: SnapshotId, volume: VolumeId },
+    Clone { source: CloneSource, volume: VolumeId },
     Usage(u64),
 }
 
+#[derive(Clone, Copy)]
+pub(super) enum CloneSource {
+    Snapshot(SnapshotId),
+    Head,
+    /// The head, as a stale store, and only on this member.
+    Seed(DiskId),
+}
+
+impl CloneSource {
+    fn build_request(self, tag: Tag, volume: VolumeId) -> StoreRequest {
+        let seed_lineage = match self {
+            Self::Snapshot(snapshot) => return StoreRequest::Clone { tag, snapshot, volume },
+            Self::Head => None,
+            Self::Seed(_) => Some(build_seed_lineage().into()),
+        };
+        StoreRequest::CloneHead { tag, volume, seed_lineage }
+    }
+}
+
 impl ShardController {
+    pub(super) fn start_clone(&mut self, volume: VolumeId, source: CloneSource) {
+        self.jobs.start_broadcast(Broadcast::Clone { source, volume });
+    }
+
     /// Returns whether the job has ended.
     pub(super) fn advance_broadcast(
         &mut self,
@@ -41,13 +65,18 @@ impl ShardController {
         }
         let links = target.map(|link| vec![link]).or_else(|| self.replicas.list_member_links());
         *queries = links.map(|mut links| {
-            if let Broadcast::Usage(_) = broadcast {
-                links.truncate(1);
+            match broadcast {
+                Broadcast::Usage(_) => links.truncate(1),
+                Broadcast::Clone { source: CloneSource::Seed(disk), .. } => {
+                    let index = self.replicas.find_by_disk(disk);
+                    links.retain(|link| self.replicas.find_by_link(*link) == index);
+                    // No reply may follow.
+                    self.jobs.wake();
+                }
+                _ => {}
             }
             self.replicas.broadcast_query(now, &links, id, |tag| match broadcast {
-                Broadcast::Clone { snapshot, volume } => {
-                    StoreRequest::Clone { tag, snapshot, volume }
-                }
+                Broadcast::Clone { source, volume } => source.build_request(tag, volume),
                 Broadcast::Usage(_) => StoreRequest::GetUsage { tag },
                 _ => StoreRequest::SyncAll { tag },
             })

@@ -8,7 +8,7 @@ use pipevol_protocol::{
 };
 
 use super::ShardController;
-use super::broadcast::Broadcast;
+use super::broadcast::{Broadcast, CloneSource};
 use super::peer::{Peer, Role};
 use crate::exchange::{Command, Report, ShardCommand};
 
@@ -174,7 +174,11 @@ impl ShardController {
         match action {
             IntentAction::ChangeCatalog(change) => self.sequence_cut(change),
             IntentAction::Clone { snapshot, volume } => {
-                self.jobs.start_broadcast(Broadcast::Clone { snapshot, volume });
+                self.start_clone(volume, CloneSource::Snapshot(snapshot))
+            }
+            IntentAction::CloneBase { volume } => self.start_clone(volume, CloneSource::Head),
+            IntentAction::Seed { volume, disk } => {
+                self.start_clone(volume, CloneSource::Seed(disk))
             }
         }
     }

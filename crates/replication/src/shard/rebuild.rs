@@ -17,7 +17,9 @@ use super::peer::{Peer, Role};
 use super::traversal::Traversal;
 use super::{Phase, ShardController};
 use crate::exchange::{LinkId, Report};
-use crate::lineage::{build_diverged_lineage, find_exact_prefix, get_rank, plan_rebuild};
+use crate::lineage::{
+    build_diverged_lineage, build_seed_lineage, find_exact_prefix, get_rank, plan_rebuild,
+};
 use crate::timing::ACTIVE_CHECK_INTERVAL;
 
 /// The sample has as many versions as this many index scans: 16 MiB by default.
@@ -45,8 +47,10 @@ impl ShardController {
             tracing::debug!("rebuild target is in a later generation than the volume");
             self.change_catalog(CatalogChange::AdvanceHead(state.catalog.head));
         }
-        let scan_count =
-            if get_rank(&state) == Position::default() { 0 } else { SAMPLE_SCAN_COUNT };
+        // The copy writes none of the blocks that a seed shares with its base.
+        let is_new =
+            get_rank(&state) == Position::default() && state.lineage != build_seed_lineage();
+        let scan_count = if is_new { 0 } else { SAMPLE_SCAN_COUNT };
         let remaining_version_count = Some(scan_count * u64::from(self.limits.scan_entry_count));
         let check = TargetCheck { remaining_version_count, ..TargetCheck::default() };
         let check = self.target_checks.entry(self.replicas.peers[index].disk).or_insert(check);

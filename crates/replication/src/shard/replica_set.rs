@@ -280,7 +280,9 @@ impl ReplicaSet {
         self.queries.insert_with_key(|key| {
             let request = build_request(Tag(key.data().as_ffi()));
             let expected_at = match request {
-                StoreRequest::Clone { .. } => Some(now + CLONE_TIMEOUT),
+                StoreRequest::Clone { .. } | StoreRequest::CloneHead { .. } => {
+                    Some(now + CLONE_TIMEOUT)
+                }
                 // Its time grows with the store, and no client request waits for it.
                 StoreRequest::GetUsage { .. } | StoreRequest::Checkpoint { .. } => None,
                 _ => Some(now),

@@ -3,7 +3,7 @@
 //! Only members execute a clone. A stale replica that returns can restore a block of the source, but has no
 //! store of the clone. So while there is one, the members are read before they are cloned.
 
-use pipevol_protocol::{DiskId, IntentId, ReplicaDirective};
+use pipevol_protocol::{DiskId, IntentAction, IntentId, ReplicaDirective};
 
 use super::VolumeController;
 use crate::exchange::{Check, CheckSummary, Command};
@@ -42,7 +42,12 @@ impl CloneGuard {
 impl VolumeController {
     /// Starts a check of the members, if the clone of `intent` needs one.
     pub(super) fn judge_clone(&mut self, intent: IntentId) -> CloneVerdict {
-        if self.context.spec.is_clone_deleted
+        // The rebuild of a seed copies every block that it lacks.
+        let is_seed = self.context.spec.intent.is_some_and(|current| {
+            current.id == intent && matches!(current.action, IntentAction::Seed { .. })
+        });
+        if is_seed
+            || self.context.spec.is_clone_deleted
             || !self.has_stale_copy()
             || self.erasure_guard.has_accepted_loss(&self.context)
         {

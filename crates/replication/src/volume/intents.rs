@@ -53,8 +53,7 @@ impl VolumeController {
                 replica.directive == ReplicaDirective::Retiring && committer.is_member(replica.disk)
             });
         match (&mut self.intent, self.context.spec.intent) {
-            (None, Some(Intent { action: IntentAction::Clone { .. }, .. }))
-                if may_retire_member => {}
+            (None, Some(intent)) if intent.action.get_target().is_some() && may_retire_member => {}
             (None, Some(intent))
                 if intent.id > self.context.committer.membership.completed_intent
                     && !is_joining =>
@@ -104,7 +103,7 @@ impl VolumeController {
 
     fn start_intent(&mut self, now: Instant, Intent { id, action }: Intent) {
         let statuses = &self.context.shard_statuses;
-        let is_clone = matches!(action, IntentAction::Clone { .. });
+        let is_clone = action.get_target().is_some();
         // A clone that waited for space would hold back the snapshot deletions that free some.
         let lacks_space = is_clone
             && (self.blocked_intent == Some(id)
@@ -172,7 +171,9 @@ fn plan_first_step(
             (Command::ExecuteIntent(deletion), NextStep::Restart)
         }
         IntentAction::ChangeCatalog(_) => (Command::ExecuteIntent(action), NextStep::Record),
-        IntentAction::Clone { .. } => (Command::ExecuteIntent(action), NextStep::Commit),
+        IntentAction::Clone { .. } | IntentAction::CloneBase { .. } | IntentAction::Seed { .. } => {
+            (Command::ExecuteIntent(action), NextStep::Commit)
+        }
     }
 }
 
@@ -188,7 +189,9 @@ fn find_refusal_reason(statuses: &[ShardStatus], action: IntentAction) -> Option
         IntentAction::ChangeCatalog(CatalogChange::CreateSnapshot(snapshot)) => catalogs
             .any(|ids| ids.len() >= MAX_SNAPSHOT_COUNT && !ids.contains(&snapshot))
             .then_some("a shard has the maximum snapshot count"),
-        IntentAction::ChangeCatalog(_) => None,
+        IntentAction::ChangeCatalog(_)
+        | IntentAction::CloneBase { .. }
+        | IntentAction::Seed { .. } => None,
     }
 }
 

@@ -49,7 +49,8 @@ impl StalenessChecker {
             StoreRequest::Read { .. }
             | StoreRequest::ListAllocated { .. }
             | StoreRequest::ListDifferences { .. }
-            | StoreRequest::Clone { .. } => {
+            | StoreRequest::Clone { .. }
+            | StoreRequest::CloneHead { .. } => {
                 let later_commits =
                     find_finished().map_or(&[][..], |rebuild| &commits[rebuild.commit_count..]);
                 later_commits.iter().any(|(_, commit)| {

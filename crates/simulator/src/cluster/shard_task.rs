@@ -115,9 +115,8 @@ impl ShardTask {
 /// Whether `request` starts a reconciliation, a rebuild, a join or an intent.
 fn is_transition(request: &Request) -> bool {
     match request {
-        Request::Confirm | Request::Store(StoreRequest::Reset(_) | StoreRequest::Clone { .. }) => {
-            true
-        }
+        Request::Confirm | Request::Store(StoreRequest::Reset(_)) => true,
+        Request::Store(request) if request.get_clone_target().is_some() => true,
         Request::Store(StoreRequest::Mutate { mutations, .. }) => mutations
             .iter()
             .any(|mutation| matches!(mutation, pipevol_protocol::Mutation::ChangeCatalog(_))),

@@ -130,7 +130,7 @@ impl Checkpoint<'_> {
         partitions.reverse();
         while let Some(partition) = partitions.pop() {
             let Some(References { slots, pages }) = self.list_references(&partition).await? else {
-                let replacements = self.write_bases(partition, Default::default()).await?;
+                let replacements = self.write_bases(partition, Default::default(), false).await?;
                 self.record_losses().await?;
                 partitions.extend(replacements.into_iter().rev());
                 continue;

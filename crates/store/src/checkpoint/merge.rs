@@ -8,6 +8,7 @@ use crate::Result;
 use crate::contents::FrozenState;
 use crate::index::memtable::SweepScope;
 use crate::index::object::ObjectWriter;
+use crate::index::page_reuse::ReusablePages;
 use crate::index::reader::ReadPolicy;
 use crate::index::run::{Descriptor, PageRef, Run, raise_stamps};
 use crate::index::run_builder::RunBuilder;
@@ -38,14 +39,17 @@ impl Checkpoint<'_> {
         let is_swept = needs_sweep && self.consume_sweep_budget();
         let is_suspect = self.suspect_blocks.range(partition.range.clone()).next().is_some();
         if is_swept || is_suspect {
-            return self.write_bases(partition, incoming).await;
+            return self.write_bases(partition, incoming, !is_suspect).await;
         }
         if incoming.stamps.is_empty() && !incoming.has_range_change {
             return Ok(vec![partition]);
         }
         let kept_count = self.count_kept_runs(&partition, &incoming);
         if kept_count == 0 {
-            return self.write_bases(partition, incoming).await;
+            // Otherwise the deltas are full, and random writes have changed every page.
+            let reuses_pages =
+                incoming.has_range_change || self.context.pages.borrow().has_shared_file();
+            return self.write_bases(partition, incoming, reuses_pages).await;
         }
         let mut writer = ObjectWriter::new(self.context);
         let runs = self.write_delta(&partition, kept_count, incoming, &mut writer).await?;
@@ -56,7 +60,7 @@ impl Checkpoint<'_> {
         // The abandoned merge has allocated and freed pages and slots.
         self.needs_recount.set(true);
         let incoming = self.summarize_incoming(&partition).await;
-        self.write_bases(partition, incoming).await
+        self.write_bases(partition, incoming, false).await
     }
 
     /// The stamps of the blocks come first, then those of ranges.
@@ -161,15 +165,35 @@ impl Checkpoint<'_> {
         Ok(Some(runs))
     }
 
+    /// With `reuses_pages`, the new bases refer to the unchanged pages of the previous one.
     pub(super) async fn write_bases(
         &self,
         partition: Partition,
         mut incoming: Incoming,
+        reuses_pages: bool,
     ) -> Result<Vec<Partition>> {
         let (tuning, mut writer) = (&self.context.tuning, ObjectWriter::new(self.context));
         let mut builder = RunBuilder::for_base(tuning.page_entries);
+        let previous_pages = match reuses_pages {
+            true => self.load_base_pages(&partition).await?,
+            false => Vec::new(),
+        };
+        let is_reusable = |slot| !self.context.pages.borrow().is_being_emptied(slot);
+        let reusable = previous_pages.iter().filter(|page| is_reusable(Slot(page.slot.get())));
+        builder.reusable_pages = ReusablePages::new(reusable.copied());
         self.merge_runs(&partition, 0, &mut incoming.stamps, &mut builder, &mut writer).await?;
-        let bases = builder.write_bases(tuning.partition_pages, &mut writer);
+        let unchanged_base = partition.runs.first().filter(|base| {
+            !previous_pages.is_empty()
+                && builder.pages == previous_pages
+                && base.descriptor.pages.iter().copied().all(is_reusable)
+        });
+        let bases = match unchanged_base {
+            Some(base) => {
+                self.keep_pages(base.descriptor.pages.iter().copied());
+                vec![(base.blocks.start, builder.reuse_base(base))]
+            }
+            None => builder.write_bases(tuning.partition_pages, &mut writer),
+        };
         writer.finish_writes().await?;
         let Partition { range, floor_stamp, .. } = partition;
         if bases.is_empty() {
@@ -188,6 +212,13 @@ impl Checkpoint<'_> {
             needs_sweep: false,
         });
         Ok(partitions.collect())
+    }
+
+    /// Empty if the partition has no base, or its descriptor is damaged.
+    async fn load_base_pages(&self, partition: &Partition) -> Result<Vec<PageRef>> {
+        let layers = Layers::load(self.context, partition, 0, ReadPolicy::Retained).await?;
+        let descriptor = partition.runs.first().and_then(|_| layers.get_descriptor(0));
+        Ok(descriptor.unwrap_or_default().pages.to_vec())
     }
 
     /// Feeds `builder` with the memtable and the runs after the first `kept_count`, and frees those
@@ -254,11 +285,16 @@ impl Checkpoint<'_> {
         }
         builder.finish_pages(writer);
         self.apply_stamps(&mut builder.pages, stamps).await;
+        // Retained runs own their pages, and a page that is intact only in memory must be written.
+        if !unread_ranges.is_empty() || context.damage.borrow().has_pending_rewrite() {
+            builder.rewrite_reused_pages(writer);
+        }
         if unread_ranges.is_empty() {
             self.free_pages(layers.iter_pages());
+            self.keep_pages(builder.iter_reused_slots());
         } else {
             // An abandoned merge may have freed the descriptor of the base.
-            layers.iter_pages().for_each(|page| context.pages.borrow_mut().keep_page(page));
+            self.keep_pages(layers.iter_pages());
             self.has_retained_runs.set(true);
             let partition = partition.clone();
             self.unread_partitions.borrow_mut().push(UnreadPartition { partition, unread_ranges });
@@ -287,6 +323,11 @@ impl Checkpoint<'_> {
             raise_stamps(pages, chunk);
             self.context.scheduler.charge_work(3000 + 5 * chunk.len()).await;
         }
+    }
+
+    fn keep_pages(&self, pages: impl Iterator<Item = Slot>) {
+        let allocator = &mut *self.context.pages.borrow_mut();
+        pages.for_each(|page| allocator.keep_page(page));
     }
 
     fn free_pages(&self, pages: impl Iterator<Item = Slot>) {

@@ -55,11 +55,11 @@ impl UsageDraft {
         (self.freed_count * size_of::<u32>()) as u64
     }
 
-    /// Rewrites the bitmaps in shared index files, so that a sweep leaves those files unused.
+    /// Rewrites the bitmaps in the shared index files that a sweep must leave unused.
     pub fn move_shared_bitmaps(&mut self, pages: &PageAllocator) {
         for segment in &mut self.segments {
             let mut slots = segment.usage.bitmap.iter().flat_map(|bitmap| &bitmap.pages);
-            segment.is_changed |= slots.any(|slot| pages.files[slot.file_number()].is_shared);
+            segment.is_changed |= slots.any(|slot| pages.is_being_emptied(*slot));
         }
     }
 

@@ -84,6 +84,11 @@ impl Memtable {
         }
     }
 
+    /// Whether a checkpoint would leave the index as it is.
+    pub fn is_empty(&self) -> bool {
+        self.get_entry_count() == 0 && self.get_range_count() == 0 && self.sweep.is_none()
+    }
+
     pub fn get_entry_count(&self) -> u64 {
         self.records.len().into()
     }

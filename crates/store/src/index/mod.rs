@@ -14,6 +14,7 @@ pub mod memtable;
 pub mod object;
 pub mod overlay;
 pub mod page;
+pub mod page_reuse;
 pub mod reader;
 pub mod retained;
 pub mod run;

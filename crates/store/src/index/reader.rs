@@ -24,7 +24,7 @@ pub enum ReadPolicy {
     Scrub,
     /// Repeats a failed read for about 10 s, because a failure removes the object from the index.
     Checkpoint,
-    /// For retained runs, which no checkpoint rewrites.
+    /// Reports no damage. For retained runs, which no checkpoint rewrites, and for a read that a merge repeats.
     Retained,
 }
 

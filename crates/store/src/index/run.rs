@@ -32,7 +32,7 @@ pub struct Run {
     pub highest_stamp: Sequence,
 }
 
-#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
+#[derive(Clone, Copy, PartialEq, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
 #[repr(C)]
 pub struct PageRef {
     pub first_block: U32,

@@ -7,8 +7,10 @@ use super::Block;
 use super::entry::Entry;
 use super::object::ObjectWriter;
 use super::page::encode_page;
+use super::page_reuse::{ReusablePages, ReusedPage};
 use super::run::{Descriptor, PageRef, Run, locate_filter_bits};
 use crate::envelope::{Structure, start_envelope};
+use crate::slot::Slot;
 
 const FILTER_BITS_PER_ENTRY: u64 = 10;
 
@@ -16,8 +18,11 @@ const FILTER_BITS_PER_ENTRY: u64 = 10;
 pub struct RunBuilder {
     pub pages: Vec<PageRef>,
     page_entries: usize,
-    /// Fewer entries than fill a page.
+    /// Fewer entries than fill a page, followed by those that may equal the next reusable page.
     pending: Vec<Entry>,
+    pub reusable_pages: ReusablePages,
+    /// The index in `pages` and the envelope of each page that was not written.
+    reused_pages: Vec<(usize, Vec<u8>)>,
     filter: Vec<U64>,
     zero_count: u64,
     is_multi_version: bool,
@@ -45,6 +50,9 @@ impl RunBuilder {
                 self.zero_count += u64::from(entry.is_zero());
             }
         }
+        if !self.reusable_pages.is_empty() {
+            return self.reuse_pages(entries, writer);
+        }
         while self.pending.len() + entries.len() >= self.page_entries {
             let mut consumed_count = self.page_entries - self.pending.len();
             if self.pending.is_empty() {
@@ -59,9 +67,25 @@ impl RunBuilder {
     }
 
     pub fn finish_pages(&mut self, writer: &mut ObjectWriter<'_>) {
-        while !self.pending.is_empty() {
-            self.write_pending_page(writer);
+        let pending = std::mem::take(&mut self.pending);
+        self.write_pages(&pending, 1, writer);
+    }
+
+    /// Writes a copy of each reused page, so that the new run shares none with the previous one.
+    pub fn rewrite_reused_pages(&mut self, writer: &mut ObjectWriter<'_>) {
+        for (index, buffer) in self.reused_pages.drain(..) {
+            self.pages[index].slot =
+                writer.add_object(Structure::EntryPage, buffer).pages[0].0.into();
         }
+    }
+
+    pub fn iter_reused_slots(&self) -> impl Iterator<Item = Slot> {
+        self.reused_pages.iter().map(|(index, _)| Slot(self.pages[*index].slot.get()))
+    }
+
+    /// Takes the place of [`Self::write_bases`] if the pages are exactly those of `previous`.
+    pub fn reuse_base(&self, previous: &Run) -> Run {
+        Run { is_multi_version: self.is_multi_version, ..previous.clone() }
     }
 
     pub fn write_delta(self, writer: &mut ObjectWriter<'_>) -> Run {
@@ -85,6 +109,38 @@ impl RunBuilder {
             pages = &pages[count..];
         }
         runs
+    }
+
+    fn reuse_pages(&mut self, entries: &[Entry], writer: &mut ObjectWriter<'_>) {
+        let mut pending = std::mem::take(&mut self.pending);
+        pending.extend_from_slice(entries);
+        let mut entries = &pending[..];
+        while let Some(ReusedPage { page, range, buffer }) =
+            self.reusable_pages.take_match(entries, self.page_entries)
+        {
+            self.write_pages(&entries[..range.start], 1, writer);
+            self.reused_pages.push((self.pages.len(), buffer));
+            self.pages.push(PageRef { stamp: U64::ZERO, ..page });
+            entries = &entries[range.end..];
+        }
+        let passed = &entries[..self.reusable_pages.count_passed_entries(entries)];
+        let written_count = self.write_pages(passed, self.page_entries, writer);
+        self.pending = entries[written_count..].to_vec();
+    }
+
+    /// Writes pages until fewer than `min_count` of `entries` remain. Returns how many they took.
+    fn write_pages(
+        &mut self,
+        entries: &[Entry],
+        min_count: usize,
+        writer: &mut ObjectWriter<'_>,
+    ) -> usize {
+        let mut start = 0;
+        while entries.len() - start >= min_count {
+            let end = entries.len().min(start + self.page_entries);
+            start += self.write_page(&entries[start..end], writer);
+        }
+        start
     }
 
     fn write_pending_page(&mut self, writer: &mut ObjectWriter<'_>) {

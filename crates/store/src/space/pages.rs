@@ -116,6 +116,15 @@ impl PageAllocator {
         self.files.iter().map(|file| u64::from(file.used.count_members())).sum()
     }
 
+    pub fn has_shared_file(&self) -> bool {
+        self.files.iter().any(|file| file.is_shared)
+    }
+
+    /// Whether a sweep must move `page`, so that the store can unlink its file.
+    pub fn is_being_emptied(&self, page: Slot) -> bool {
+        self.files.get(page.file_number()).is_some_and(|file| file.is_swept)
+    }
+
     pub fn mark_shared_files_swept(&mut self) {
         self.files.iter_mut().for_each(|file| file.is_swept = file.is_shared);
     }

@@ -326,6 +326,83 @@ fn a_clone_copies_no_data_and_both_sides_return_shared_space() {
     assert_eq!(clone.store.get_progress().space.shared_bytes, 0);
 }
 
+/// Returns the clone once it is idle, and the bytes that it has added to the disk.
+fn open_clone(mut source: Driver, request: StoreRequest) -> (Driver, u64) {
+    let key = ShardKey { volume: request.get_clone_target().unwrap().1, ..KEY };
+    source.wait_until_idle();
+    let initial_bytes = source.disk.get_used_bytes();
+    assert_eq!(source.send_request(request), Ok(Some(StoreReply::Done)));
+    source.wait_until_idle();
+    let mut clone = Driver::open(source.disk, StoreOptions { key, ..source.options }).unwrap();
+    clone.wait_until_idle();
+    let added_bytes = clone.disk.get_used_bytes() - initial_bytes;
+    (clone, added_bytes)
+}
+
+fn count_written_index_bytes(driver: &Driver) -> u64 {
+    driver.io_counts[FileKind::Index as usize].written_bytes
+}
+
+/// 512 MiB with an index of 2 MiB. The head differs from the snapshot in 1 MiB at offset 100 MiB.
+fn open_with_changed_snapshot() -> Driver {
+    let mut driver = open_filled(512 * MIB, get_default_options());
+    driver.apply_mutations([Mutation::ChangeCatalog(CreateSnapshot(SNAPSHOT))]);
+    driver.apply_mutations((25_600..25_856).map(|block| build_write(block, block)));
+    driver.wait_until_idle();
+    driver
+}
+
+#[test]
+fn clones_and_seeds_share_every_index_page_that_they_do_not_change() {
+    let mut source = open_with_changed_snapshot();
+    let expected = source.read_view(View::Snapshot(SNAPSHOT), 25_500..25_756);
+    let request = StoreRequest::Clone { tag: TAG, snapshot: SNAPSHOT, volume: VolumeId(2) };
+    let (mut base, added_bytes) = open_clone(source, request);
+    assert!(added_bytes < EMPTY_STORE_BYTES + (64 << 10), "{added_bytes}");
+    assert_eq!(base.read_blocks(25_500..25_756), expected);
+
+    let request = StoreRequest::CloneHead { tag: TAG, volume: VolumeId(3), seed_lineage: None };
+    let (clone, added_bytes) = open_clone(base, request);
+    assert!(added_bytes <= EMPTY_STORE_BYTES, "{added_bytes}");
+    assert_eq!(clone.io_counts[FileKind::Index as usize].read_count, 0);
+    let state = clone.store.get_state();
+    assert!(state.position > Position::default());
+
+    let lineage = Lineage { rebuild: Some(RebuildMarker::default()), ..Lineage::default() };
+    let seed_lineage = Some(lineage.clone().into());
+    let request = StoreRequest::CloneHead { tag: TAG, volume: VolumeId(4), seed_lineage };
+    let (mut seed, _) = open_clone(clone, request);
+    let catalog = state.catalog.clone();
+    assert_eq!(seed.store.get_state(), ShardState { catalog, lineage, ..ShardState::default() });
+    assert_eq!(seed.store.get_fence(), Fence::default());
+    // A rebuild gives it the catalog of a sibling clone, and stamps every block.
+    let mut state = state;
+    state.catalog.head = state.catalog.head.successor();
+    state.catalog.branches[0].first = state.catalog.head;
+    state.position.sequence.0 += 10;
+    seed.send_request(StoreRequest::Reset(state.into())).unwrap();
+    let (ranges, versions) = (vec![ALL_BLOCKS], Vec::new());
+    seed.send_request(StoreRequest::Repair { tag: TAG, token: FIRST_TOKEN, ranges, versions })
+        .unwrap();
+    seed.send_request(StoreRequest::Checkpoint { tag: TAG }).unwrap();
+    seed.wait_until_idle();
+    assert!(count_written_index_bytes(&seed) < 64 << 10, "{:?}", seed.io_counts);
+    assert_eq!(seed.read_blocks(25_500..25_756), expected);
+}
+
+#[test]
+fn snapshot_deletion_writes_only_the_index_pages_that_it_changes() {
+    let mut driver = open_with_changed_snapshot();
+    let expected = driver.read_blocks(25_500..25_756);
+    driver.io_counts = Default::default();
+    driver.apply_mutations([Mutation::ChangeCatalog(DeleteSnapshot(SNAPSHOT))]);
+    driver.wait_until_idle();
+    assert!(count_written_index_bytes(&driver) < 64 << 10, "{:?}", driver.io_counts);
+    let mut driver = reopen_store(driver, 256 * MIB);
+    assert_eq!(driver.read_blocks(25_500..25_756), expected);
+    assert_eq!(driver.scan_all().unwrap().len() as u64, 512 * MIB / BLOCK_BYTES);
+}
+
 #[test]
 fn a_full_store_finishes_its_writes_and_recovers_by_itself() {
     let mut driver = Driver::open(MemoryDisk::new(400 * MIB), get_default_options()).unwrap();

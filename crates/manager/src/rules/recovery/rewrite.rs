@@ -3,9 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use pipevol_api::NodeRole;
-use pipevol_protocol::{
-    Checksum, DiskId, Epoch, IntentAction, Membership, OwnerId, RecordStamp, Revision,
-};
+use pipevol_protocol::{Checksum, DiskId, Epoch, Membership, OwnerId, RecordStamp, Revision};
 
 use super::assessment::Assessment;
 use super::evidence::Claim;
@@ -97,13 +95,13 @@ impl Assessment<'_> {
             record.replicas.extend((!record.is_placed(disk)).then(|| ReplicaRecord::new(disk)));
         }
         // A clone that is complete or unknown is recovered from its own stores.
-        record.intents.retain(|intent| match intent.action {
-            IntentAction::Clone { volume, .. } => {
+        record.intents.retain(|intent| match intent.action.get_clone() {
+            Some(volume) => {
                 let clone = self.cluster.volumes.find_record(volume);
                 intent.id > record.membership.completed_intent
                     && clone.is_some_and(|clone| clone.clone_source == Some(self.id))
             }
-            IntentAction::ChangeCatalog(_) => true,
+            None => true,
         });
         Some(Rewrite { record, needs_salvage })
     }

@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use pipevol_api::EventKind;
-use pipevol_protocol::{IntentAction, VolumeId};
+use pipevol_protocol::VolumeId;
 
 use super::snapshots::complete_clone;
 use super::{reconfigure_volume, remove_volume};
@@ -54,10 +54,7 @@ pub fn discard_old_record(
     }
     if let Some(source) = record.clone_source {
         reconfigure_volume(cluster, now, source, |source| {
-            source.intents.retain(|intent| match intent.action {
-                IntentAction::Clone { volume, .. } => volume != id,
-                IntentAction::ChangeCatalog(_) => true,
-            });
+            source.intents.retain(|intent| intent.action.get_clone() != Some(id));
         });
     }
     remove_volume(cluster, id);

@@ -269,10 +269,12 @@ fn apply_intent(cluster: &mut Cluster, now: Instant, id: VolumeId, intent: Inten
             }
         }
         IntentAction::Clone { snapshot, .. } => record.set_snapshot_lost(snapshot, has_failed),
-        IntentAction::ChangeCatalog(_) => {}
+        IntentAction::ChangeCatalog(_)
+        | IntentAction::CloneBase { .. }
+        | IntentAction::Seed { .. } => {}
     });
     notify_controller(cluster, id);
-    if let IntentAction::Clone { volume: clone, .. } = intent.action {
+    if let Some(clone) = intent.action.get_clone() {
         let record = cluster.volumes.get(&clone).map(|volume| &volume.record);
         // A clone that was recovered before its source is complete, and needs neither space nor blocks.
         if has_failed
