@@ -22,9 +22,9 @@ commit; a later commit may give the seed another schedule. Models diagnosed them
 | d259a13 | 100,000 from 564139634646 | 1 | That unreadable write (564139673976) |
 | d736b2b | 100,000 from 813964125006 | 0 | |
 | 36a77b4 | 200,000 | 2 | An `EIO` after a crash of every process and a recovery (684855456174), whose outline is that of the unreadable write, and a [disk that stayed full](#a-replaced-disk-that-stayed-full) (684855449552) |
-| 3baa031 | 200,000 from 987381342878 | 4 | All follow a [recovery that accepted a loss](#four-seeds-after-a-lossy-recovery), and are open |
+| 3baa031 | 200,000 from 987381342878 | 4 | All follow a [recovery that accepted a loss](#four-seeds-after-a-lossy-recovery). Three are fixed. |
 
-Two open bugs can still fail a seed: that unreadable write, and the two members with damaged last writes. So can the two false reports that follow.
+Two open bugs can still fail a seed: that unreadable write, and the two members with damaged last writes. So can the false report that follows.
 The replays of the six seeds of 643f3c7 and d259a13 show each cause, so none of those verdicts is only probable.
 
 ## An assignment that outlasts its fault
@@ -38,7 +38,7 @@ fault until its delayed network messages and disk requests are due, but omits th
 
 In seed 272625154213, three stale replicas had versions of a block that the only member could not read. Their rebuilds ran one at a time, and each
 retried that block for 36 s before it stopped. The simulated operator's `accept-loss` preceded the controller's report to the manager, and was refused. Its next one was due at the
-progress checker's deadline, which counts such retries only for a rebuild that writes a lost mark. In a trial with a later deadline, all three had joined 7 s after it. The checker is unchanged, so this can fail another seed.
+progress checker's deadline, which counts such retries only for a rebuild that writes a lost mark. In a trial with a later deadline, all three had joined 7 s after it. The checker is unchanged, and the [retries are now shorter](#four-seeds-after-a-lossy-recovery).
 
 ## False reports of a timeout
 
@@ -70,10 +70,20 @@ The replacement now ends the fault. No checker changed. `replaced_disk_is_no_lon
 
 ## Four seeds after a lossy recovery
 
-These fail on 3baa031. None returned wrong data. Each was only outlined from its replay, has no directed test, and was not run on an earlier commit.
+These fail on 3baa031. None returned wrong data. A model that did not write the code diagnosed each from its replay.
 
-| Seed | Violation | What the replay shows |
-|---|---|---|
-| 987381449195, 987381524735 | The volumes never settle | Every volume is healthy. A replica is kept for writes that the recovery gave up, which is new in 0.6.0, and a spare has replaced it. The checker waits until no such replica is listed, and the simulated operator accepts no loss. This looks like a gap in the operator. |
-| 987381350394 | The volume stays degraded | After a truncated segment, a power loss and two rollbacks of the metadata, one member remains. Three replicas are kept for versions that it cannot read, and a fourth never finishes its rebuild. |
-| 987381365862 | An unexplained `EIO` | A segment was deleted, the metadata restored twice and the history forked. After the recovery has given up one history, no member can read a block. |
+| Seed | Violation | Cause | Outcome |
+|---|---|---|---|
+| 987381449195, 987381524735 | The volumes never settle | The simulated operator omitted a step of the runbook. | Fixed in the simulator |
+| 987381350394 | The volume stays degraded | Each rebuild retried the same unreadable block for 33 s. | Fixed in the product |
+| 987381365862 | An unexplained `EIO` | A [damaged, unacknowledged write](bugs/damaged-write-after-recovery.md#what-remains), after a recovery and a member's power loss | Open, with a test that is expected to fail |
+
+**The operator.** In 987381524735, a clone was repeated under a new epoch of its source, and one disk kept the store of the first attempt. The metadata was lost before that
+replica was rebuilt. The recovery listed it as a loss, as it does for any [rebuild that had not begun](bugs/queued-rebuild-counts-as-loss.md#what-remains), and then kept it, because its epoch is
+not in the members' lineage. The other seed has the same outline. The operator ran `accept-loss` only where the checkers allowed old data, and here they rightly allow none. It now runs it after each plan that listed a loss.
+No allowance changed: both seeds now reach the final reads, which must return the latest data, and do.
+
+**The retries.** One member remained, with a bad block, and three stale replicas had older versions of it. Their rebuilds ran one at a time, and each read the block for 33 s before it stopped. A fourth
+replica, which was empty, then did the same. The volume had one copy for 150 s, and the check that asks for `accept-loss` was restarted by each placement. With a later deadline, the seed was healthy after 218 s.
+This is also the cause of [an earlier seed](#an-acceptance-after-the-deadline). A rebuild that follows a stopped one now retries for 2 s, as in a takeover. That is safe for the same reason: the source keeps its copy, and a later
+read undoes the mark. In `replacement_does_not_repeat_the_retries_of_the_rebuilds_that_have_stopped`, the second copy exists 30 s earlier. A longer deadline in the checker was the other option, and would have hidden that time.

@@ -45,5 +45,10 @@ Three existing tests changed:
 
 The model's large suite passes with the barrier, and its largest case has 30.7 million states.
 
-**Cost.** An eviction with writes in flight takes one more round trip to the members, and a takeover after a recovery one more commit. The read still fails if a member has also lost power,
-or if 0.5.0 served the last epoch: the write may then have been acknowledged, and `EIO` is the only safe answer.
+**Cost.** An eviction with writes in flight takes one more round trip to the members, and a takeover after a recovery one more commit.
+
+## What remains
+
+The read still fails if a member has also lost power, or if 0.5.0 served the last epoch. That member may have been the only one left, and have acknowledged a flush of the write. An old image of its disk
+would then look the same as its power loss, so `EIO` is the only safe answer. No data is overwritten: a member that has an older version of the block is evicted and kept.
+Seed 987381365862 of 3baa031 met this, and `takeover_after_a_recovery_and_a_power_loss_discards_a_damaged_unacknowledged_write` is expected to fail.

@@ -25,8 +25,8 @@ const ACTIVE_SCRUB_DIVISOR: u32 = 8;
 const MAX_READ_REPAIR_COUNT: usize = 4;
 const SCRUB_PASS_INTERVAL: Duration = Duration::from_secs(30);
 const UNREADABLE_TIMEOUT: Duration = Duration::from_secs(30);
-/// For a takeover, for a rebuild that writes wait for, and after an operator has accepted the loss. The
-/// source keeps its copy, so a [`Purpose::ReadRetry`] can undo a mark.
+/// For a takeover, for a rebuild that writes wait for or whose predecessor has retried in vain, and after an
+/// operator has accepted the loss. The source keeps its copy, so a [`Purpose::ReadRetry`] can undo a mark.
 const SHORT_UNREADABLE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The first delay before a repair reads again what a device has failed to read. It doubles up to 64 s.
 const READ_RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -110,6 +110,8 @@ pub(super) struct JobTable {
     unread_ranges: Vec<BlockRange>,
     /// The consecutive retries that have left some of those.
     read_retry_count: u32,
+    /// The last rebuild stopped at a version that stayed unreadable during its retries.
+    has_exhausted_retries: bool,
     pub scrub_cursor: BlockIndex,
     /// See [`ShardController::add_background_client`].
     pub background_clients: Vec<ClientId>,
@@ -329,6 +331,7 @@ impl ShardController {
             Purpose::Rebuild(link) => {
                 let target = self.replicas.find_by_link(link);
                 !self.replicas.outbox.has_enough_members()
+                    || self.jobs.has_exhausted_retries
                     || target.is_some_and(|index| self.replicas.peers[index].permits_lost_marks)
             }
             _ => false,
@@ -394,6 +397,8 @@ impl ShardController {
             }
             Purpose::Rebuild(target) if traversal.results.has_protected_data => {
                 tracing::debug!("copy stops before a lost mark replaces data");
+                self.jobs.has_exhausted_retries |= traversal.results.first_unreadable_at.is_some()
+                    && unreadable_timeout == UNREADABLE_TIMEOUT;
                 if let Some(index) = self.replicas.find_by_link(target) {
                     self.report_step(index, AttemptStep::Failed(Failure::HasLostBlocks));
                 }
@@ -420,6 +425,7 @@ impl ShardController {
         match purpose {
             Purpose::Rebuild(target) if is_finished => {
                 let results = &traversal.results;
+                self.jobs.has_exhausted_retries = false;
                 self.finish_copy(
                     now,
                     target,

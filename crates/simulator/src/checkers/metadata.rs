@@ -18,6 +18,8 @@ pub(crate) struct MetadataChecker {
     pub has_every_report: bool,
     /// The stamps of the record copies that the running manager has been told of.
     reported_stamps: BTreeMap<(VolumeId, DiskId), RecordStamp>,
+    /// The volumes for which an accepted plan has listed a loss, whether or not that excuses old data.
+    pub volumes_with_listed_loss: BTreeSet<VolumeId>,
     /// The volumes that an accepted plan has given up entirely.
     pub removed_volumes: BTreeSet<VolumeId>,
     /// When an accepted plan last gave up each member.

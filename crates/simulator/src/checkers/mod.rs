@@ -283,6 +283,7 @@ impl Checkers {
     pub fn observe_accepted_plan(&mut self, plan: &RecoveryPlan, disks: &BTreeMap<String, DiskId>) {
         for recovery in plan.volumes.iter().filter(|recovery| recovery.loss.is_some()) {
             self.revocation.lossy_recoveries.insert(recovery.id);
+            self.metadata.volumes_with_listed_loss.insert(recovery.id);
             if !self.metadata.has_every_report || self.losses.has_destroyed_evidence(recovery.id) {
                 self.losses.record_salvage(recovery.id);
                 self.metadata.record_accepted_loss(self.now, recovery, disks);

@@ -368,13 +368,15 @@ impl Cluster {
         observations.list_volumes().into_iter().filter_map(find_loss).collect()
     }
 
-    /// The volumes that keep a replica for writes that a salvage has given up, and the count of those.
+    /// The volumes that keep a replica for writes that a salvage or a recovery has given up, and the count of those.
     pub(crate) fn list_salvage_losses(&self) -> Vec<(VolumeId, u64)> {
         let find_loss = |volume| {
             let retention = self.get_volume_status(volume)?.retention?;
             let membership = self.get_membership(volume);
             let member = membership.find_unreached_member(*retention.disks.first()?)?;
-            let was_salvaged = self.context.checkers.losses.get_allowances(volume).old_data;
+            let Checkers { losses, metadata, .. } = &self.context.checkers;
+            let was_salvaged = losses.get_allowances(volume).old_data
+                || metadata.volumes_with_listed_loss.contains(&volume);
             (was_salvaged && member.predates_salvage && member.lost_write_count > 0)
                 .then_some((volume, member.lost_write_count))
         };

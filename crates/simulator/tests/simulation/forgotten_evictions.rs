@@ -139,3 +139,33 @@ fn takeover_after_a_recovery_discards_an_unacknowledged_write_whose_segment_is_d
 -> CheckResult {
     check_read_of_damaged_unacknowledged_write(true, true)
 }
+
+#[test]
+#[should_panic(expected = "no fault explains DataLost")]
+fn takeover_after_a_recovery_and_a_power_loss_discards_a_damaged_unacknowledged_write() {
+    let run_scenario = || {
+        let mut simulation = start_volume(3, 3)?;
+        simulation.execute_request(build_write(1))?.unwrap();
+        simulation.run_for(60 * SECOND)?;
+        let (backup, old_slots) =
+            (back_up_metadata(&simulation), list_slots(&simulation, REPLICAS[1]));
+        simulation.cluster.kill_node(NodeId::Manager)?;
+        simulation.cluster.kill_node(REPLICAS[0])?;
+        simulation.cluster.cut_power(REPLICAS[2])?;
+        let write = Request::Write { offset: 0, length: BLOCK_BYTES, is_durable: true };
+        simulation.submit_request(write);
+        simulation.run_for(10 * SECOND)?;
+        simulation.kill_all_nodes()?;
+        let block = (&list_slots(&simulation, REPLICAS[1]) - &old_slots).pop_last().unwrap();
+        damage_block(&mut simulation, REPLICAS[1], &block);
+        simulation.cluster.restore_metadata(backup)?;
+        simulation.cluster.remove_all_faults();
+        simulation.cluster.set_errors_forbidden(false);
+        simulation.run_for(10 * SECOND)?;
+        recover_metadata(&mut simulation, false)?;
+        simulation.run_for(60 * SECOND)?;
+        simulation.restore_export(VOLUME)?;
+        simulation.read_block(0)
+    };
+    run_scenario().unwrap();
+}

@@ -107,6 +107,27 @@ fn bad_block_on_the_only_member_does_not_time_out_a_write_below_the_minimum() ->
 }
 
 #[test]
+fn replacement_does_not_repeat_the_retries_of_the_rebuilds_that_have_stopped() -> CheckResult {
+    let mut simulation = start_volume(3, 4)?;
+    write_durable_block(&mut simulation)?;
+    let members = simulation.cluster.list_member_nodes(VOLUME);
+    members[1..].iter().try_for_each(|node| simulation.cluster.kill_node(*node))?;
+    let damaged = write_durable_block(&mut simulation)?;
+    simulation.run_for(2 * SECOND)?;
+    damage_block(&mut simulation, members[0], &damaged);
+    simulation.cluster.remove_all_faults();
+    simulation.run_for(35 * SECOND)?;
+    simulation.wait_until(120 * SECOND, "a replacement", |simulation| {
+        simulation.cluster.get_volume_status(VOLUME).unwrap().replicas.len() == 4
+    })?;
+    simulation.run_for(15 * SECOND)?;
+    let new_members = simulation.cluster.list_member_nodes(VOLUME);
+    assert_eq!(new_members.len(), 2, "the replacement has not joined");
+    assert!(!new_members.iter().any(|node| members[1..].contains(node)));
+    Ok(())
+}
+
+#[test]
 fn rebuild_does_not_retry_a_block_whose_loss_is_accepted() -> CheckResult {
     let mut simulation = start_volume(2, 2)?;
     write_durable_block(&mut simulation)?;
