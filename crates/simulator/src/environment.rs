@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
-use pipevol_protocol::{Frame, Message as _, Request, Sequence, StoreRequest};
+use pipevol_protocol::{Frame, Message as _, Request, StoreRequest};
 use rand::Rng;
 
 use crate::clock::{Clock, START_INSTANT};
@@ -14,6 +14,7 @@ use crate::releases::OldNodes;
 /// True time since the start of the simulation. No simulated node can read it.
 pub type Time = Duration;
 
+const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
 const TIMER_RESOLUTION: Duration = Duration::from_micros(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,8 +32,9 @@ pub struct NetworkFaults {
     pub delay: Duration,
     /// Added to each message between hosts. Unlike `delay`, it has no random variation.
     pub constant_delay: Duration,
-    /// The probability that a mutation frame to the node passes the preceding one.
-    pub reorder_probability: f64,
+    /// The probability that a message is lost. It and the later ones of its connection then wait for
+    /// TCP's retransmission timeout.
+    pub loss_probability: f64,
     /// A link to the node opens, and then stalls for this long at each store request, as with a wrong MTU.
     pub store_request_delay: Duration,
     /// Each link to the node carries one mutation in this time, and later requests queue behind them.
@@ -78,6 +80,8 @@ pub(crate) struct Environment {
     pub random: Random,
     /// Traffic from the first node to the second is held, as TCP would retransmit it.
     pub cuts: BTreeSet<(NodeId, NodeId)>,
+    /// Traffic on these routes is held too.
+    pub stalled_routes: BTreeSet<Route>,
     /// When the last message or disk request that a fault has delayed is due, which can be after the fault's end.
     pub delayed_until: Time,
     pub old_nodes: OldNodes,
@@ -98,6 +102,7 @@ impl Environment {
             now: Time::ZERO,
             random,
             cuts: BTreeSet::new(),
+            stalled_routes: BTreeSet::new(),
             delayed_until: Time::ZERO,
             old_nodes: OldNodes::default(),
             network_latency,
@@ -182,7 +187,11 @@ impl Environment {
             self.random.sample_latency(self.thread_latency)
         } else {
             let mean_latency = self.network_latency + from.delay + to.delay;
-            self.random.sample_latency(mean_latency) + from.constant_delay + to.constant_delay
+            let loss_probability = from.loss_probability.max(to.loss_probability);
+            let is_lost = loss_probability > 0.0 && self.random.random_bool(loss_probability);
+            self.random.sample_latency(mean_latency)
+                + (from.constant_delay + to.constant_delay)
+                + RETRANSMISSION_TIMEOUT * u32::from(is_lost)
         };
         if !(from.delay + to.delay).is_zero() {
             self.delayed_until = self.delayed_until.max(self.now + latency);
@@ -204,12 +213,8 @@ impl Environment {
                 .visit_data(|data| host.link_idle_at += interval * data.block_count() as u32);
             due_time = host.link_idle_at + delay;
         }
-        if let Message::Request(Frame { message: Request::Store(request), .. }) = &message {
-            let faults = &self.hosts[&route.to.node].network_faults;
-            if faults.drops_record_copies && matches!(request, StoreRequest::SetRecordCopy(_)) {
-                return;
-            }
-            due_time += faults.store_request_delay;
+        if let Message::Request(Frame { message: Request::Store(_), .. }) = &message {
+            due_time += self.hosts[&route.to.node].network_faults.store_request_delay;
         }
         let queue = self.queues.entry(route).or_default();
         let interval = self.hosts[&route.to.node].network_faults.mutation_interval;
@@ -221,19 +226,8 @@ impl Environment {
             due_time = start_time + interval * mutations.len() as u32;
         }
         queue.push_back((due_time, message));
-        let length = queue.len();
-        if length == 1 {
-            return self.schedule_event(due_time, Event::Delivery(route));
-        }
-        let mut sequences = queue.iter().rev().map(|(_, message)| get_first_sequence(message));
-        // A frame that has been passed once keeps its index, which bounds the displacement.
-        if let (Some(_), Some(previous)) = (sequences.next().flatten(), sequences.next().flatten())
-            && sequences.next().flatten() < Some(previous)
-            && self
-                .random
-                .random_bool(self.hosts[&route.to.node].network_faults.reorder_probability)
-        {
-            queue.swap(length - 2, length - 1);
+        if queue.len() == 1 {
+            self.schedule_event(due_time, Event::Delivery(route));
         }
     }
 
@@ -300,7 +294,7 @@ impl Environment {
             Event::Timeout(endpoint) => {
                 self.timers.get(&endpoint).filter(|time| **time <= self.now)?;
                 self.timers.remove(&endpoint);
-                let route = Route { connection: 0, from: endpoint, to: endpoint };
+                let route = Route::new(0, endpoint, endpoint);
                 Some(Step::Turn(Turn { route, messages: Vec::new() }))
             }
             Event::Delivery(route) => {
@@ -320,8 +314,10 @@ impl Environment {
         let is_silent =
             |node| matches!(self.hosts[&node].state, HostState::Paused | HostState::PoweredOff);
         match event {
-            Event::Delivery(Route { from, to, .. }) => {
-                is_silent(to.node) || self.cuts.contains(&(from.node, to.node))
+            Event::Delivery(route @ Route { from, to, .. }) => {
+                is_silent(to.node)
+                    || self.cuts.contains(&(from.node, to.node))
+                    || self.stalled_routes.contains(route)
             }
             Event::Timeout(endpoint) => is_silent(endpoint.node),
             Event::DiskCompletion { .. } => false,
@@ -331,15 +327,5 @@ impl Environment {
     fn schedule_event(&mut self, time: Time, event: Event) {
         let id = self.allocate_id();
         self.events.insert((time, id), event);
-    }
-}
-
-fn get_first_sequence(message: &Message) -> Option<Sequence> {
-    match message {
-        Message::Request(Frame {
-            message: Request::Store(StoreRequest::Mutate { first_sequence, .. }),
-            ..
-        }) => Some(*first_sequence),
-        _ => None,
     }
 }

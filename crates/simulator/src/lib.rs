@@ -23,8 +23,8 @@ mod workload;
 pub use admin_client::{AdminRequest, AdminResult};
 pub use checkers::{CheckResult, CheckerKind, Violation};
 pub use cluster::{
-    ClientInfo, Cluster, ClusterConfig, CommitFaults, Completion, Damage, DiskFaults, DiskImage,
-    RequestQueue, Transport,
+    ChannelConfig, ClientInfo, Cluster, ClusterConfig, CommitFaults, Completion, Damage,
+    DiskFaults, DiskImage, RequestQueue, Transport,
 };
 pub use environment::{NetworkFaults, Time};
 pub use message::NodeId;

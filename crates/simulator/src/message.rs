@@ -7,7 +7,7 @@ use pipevol_api::{Assignments, Heartbeat, NodeIdentity, NodeRole, Registration};
 use pipevol_checker::OperationId;
 use pipevol_protocol::{
     CommitOutcome, CommitRequest, Frame, Operation, OwnerId, Request, Response, ShardIndex,
-    VolumeId,
+    VerifiedRequest, VolumeId,
 };
 use pipevol_replication::{ClientId, ShardCommand, ShardReply, ShardReport, ShardRequest};
 use pipevol_store::disk::{DiskRequestId, DiskResult};
@@ -82,15 +82,21 @@ impl fmt::Display for Endpoint {
 pub(crate) struct Route {
     /// Distinguishes the connections between two endpoints.
     pub connection: u64,
+    /// Distinguishes the connections of one link, whose first has 0.
+    pub channel: u64,
     pub from: Endpoint,
     pub to: Endpoint,
 }
 
 impl Route {
+    pub fn new(connection: u64, from: Endpoint, to: Endpoint) -> Self {
+        Self { connection, channel: 0, from, to }
+    }
+
     /// A route within one process.
     pub fn for_machines(node: NodeId, from: Machine, to: Machine) -> Self {
         let [from, to] = [from, to].map(|machine| Endpoint { node, machine });
-        Self { connection: 0, from, to }
+        Self::new(0, from, to)
     }
 
     pub fn to_reverse(self) -> Self {
@@ -123,4 +129,22 @@ pub(crate) enum Message {
     Commit(Box<CommitRequest>),
     CommitOutcome(Box<CommitOutcome>),
     BatchStored,
+}
+
+impl From<Frame<Request>> for Message {
+    fn from(frame: Frame<Request>) -> Self {
+        Self::Request(frame)
+    }
+}
+
+impl From<Frame<VerifiedRequest>> for Message {
+    fn from(frame: Frame<VerifiedRequest>) -> Self {
+        Self::Request(frame.map_message(|request| request.get_request().clone()))
+    }
+}
+
+impl From<Frame<Response>> for Message {
+    fn from(frame: Frame<Response>) -> Self {
+        Self::Response(frame)
+    }
 }

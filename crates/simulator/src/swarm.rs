@@ -6,11 +6,12 @@
 use std::time::Duration;
 
 use pipevol_api::ManagerPolicy;
+use pipevol_replication::channels::DEFAULT_WINDOW_BYTES;
 use pipevol_replication::{STRIPE_BYTES, ShardLimits};
 use pipevol_store::StoreTuning;
 use rand::{Rng, SeedableRng};
 
-use crate::cluster::{ClusterConfig, Transport};
+use crate::cluster::{ChannelConfig, ClusterConfig, Transport};
 use crate::fault_injector::{FaultConfig, FaultKind};
 use crate::message::NodeId;
 use crate::planner::CommandKind;
@@ -67,7 +68,6 @@ impl RunConfig {
                 only_node,
                 max_duration: Duration::from_millis(random.choose_value(&[100, 2000, 12_000])),
                 may_destroy_last_copy: random.random_ratio(1, 4),
-                reorder_probability: random.choose_value(&[0.0, 0.0, 0.1, 0.5]),
             },
             command_kinds,
             round_count: random.random_range(20..=70),
@@ -99,6 +99,13 @@ fn generate_cluster(random: &mut Random, replica_count: usize) -> ClusterConfig 
         thread_latency: Duration::from_micros(random.choose_value(&[0, 5, 100, 500])),
         disk_latency: Duration::from_micros(random.choose_value(&[10, 100, 1000])),
         transport: random.choose_value(&[Transport::UnixSocket, Transport::Tcp]),
+        channels: ChannelConfig {
+            open_probability: random.choose_value(&[0.0, 0.01, 0.1, 0.5]),
+            leave_probability: random.choose_value(&[0.0, 0.002, 0.05]),
+            use_probability: random.choose_value(&[0.2, 0.7, 1.0]),
+            min_block_count: random.choose_value(&[0, 0, 1, 4]),
+            window_bytes: random.choose_value(&[1, 16 << 10, DEFAULT_WINDOW_BYTES]),
+        },
         max_clock_drift_percent: random.choose_value(&[0, MAX_CLOCK_DRIFT_PERCENT]),
         inspection_probability: random.choose_value(&[0.0, 0.02, 0.1]),
         index_cache_bytes: random.choose_value(&[0, 16 << 10, 16 << 20]),

@@ -5,7 +5,6 @@ mod inspector;
 mod load_reporter;
 mod opening;
 mod pending_flushes;
-mod sequencer;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
@@ -25,7 +24,6 @@ use self::inspector::Inspector;
 pub use self::load_reporter::LoadMeters;
 use self::load_reporter::LoadReporter;
 use self::pending_flushes::PendingFlushes;
-use self::sequencer::Sequencer;
 use crate::directory_locks::{DirectoryLock, DirectoryLocks};
 use crate::exchange::LinkId;
 use crate::timing::DEPARTURE_TIMEOUT;
@@ -75,7 +73,8 @@ struct Session {
     /// Send only what this version has.
     version: ProtocolVersion,
     is_open: bool,
-    sequencer: Sequencer,
+    /// That of the last mutation in the store.
+    last_sequence: Sequence,
     flushes: PendingFlushes,
 }
 
@@ -359,10 +358,16 @@ impl ReplicaShard {
                 }
             }
             Request::Store(StoreRequest::Mutate { first_sequence, mutations }) => {
-                if let (Some(session), Some(store)) = (&mut self.session, &mut self.store) {
-                    let apply = |request| store.handle_request(now, request);
-                    session.sequencer.push_frame(first_sequence, mutations, apply)?;
+                let session = self.session.as_mut().expect("only an open link executes requests");
+                let expected = session.last_sequence.successor();
+                if first_sequence != expected {
+                    return refuse(&format!(
+                        "received sequence {first_sequence}, expected {expected}"
+                    ));
                 }
+                session.last_sequence.0 += mutations.len() as u64;
+                self.get_store()
+                    .handle_request(now, StoreRequest::Mutate { first_sequence, mutations });
             }
             Request::Store(_) if self.recipients.len() >= MAX_PENDING_REPLY_COUNT => {
                 return refuse("too many requests are outstanding");
@@ -382,7 +387,7 @@ impl ReplicaShard {
             }
             Request::Store(mut request) => {
                 if let (StoreRequest::Reset(state), Some(session)) = (&request, &mut self.session) {
-                    session.sequencer.continue_after(state.position.sequence);
+                    session.last_sequence = state.position.sequence;
                     self.is_confirmed = false;
                     if state.lineage.rebuild.is_some() {
                         self.continuity.handle_rebuild_start();

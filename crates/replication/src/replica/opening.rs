@@ -46,10 +46,17 @@ impl ReplicaShard {
             Some(old) => self.actions.push_back(ReplicaAction::Close { link: old.link }),
             None => {}
         }
-        let (sequencer, flushes) = Default::default();
+        let (last_sequence, flushes) = Default::default();
         let version = request.version.min(ProtocolVersion::LATEST);
-        self.session =
-            Some(Session { link, fence, link_number, version, is_open: false, sequencer, flushes });
+        self.session = Some(Session {
+            link,
+            fence,
+            link_number,
+            version,
+            is_open: false,
+            last_sequence,
+            flushes,
+        });
         if self.is_recovered {
             self.persist_fence(now, link, fence);
         }
@@ -131,7 +138,7 @@ impl ReplicaShard {
         let record_copy = self.get_store().get_record_copy().decode().unwrap_or_default();
         if let Some(session) = &mut self.session {
             session.is_open = true;
-            session.sequencer.continue_after(state.position.sequence);
+            session.last_sequence = state.position.sequence;
         }
         self.advance_witness();
         let progress = self.get_store().get_progress();

@@ -11,6 +11,7 @@ mod erasure;
 mod history;
 pub(crate) mod identity;
 mod inspector;
+mod links;
 mod loss_model;
 mod metadata;
 mod observations;
@@ -37,6 +38,7 @@ use self::delays::{RecentReplies, SilentLinks};
 use self::erasure::{LostMark, OperationTimes};
 use self::history::HistoryChecker;
 pub(crate) use self::inspector::{InspectedHost, Inspector};
+use self::links::LinkChecker;
 pub(crate) use self::loss_model::DiskFault;
 use self::loss_model::LossModel;
 use self::metadata::MetadataChecker;
@@ -56,6 +58,7 @@ pub enum CheckerKind {
     Acknowledgement,
     History,
     Identity,
+    Links,
     Staleness,
     Revocation,
     Erasure,
@@ -108,6 +111,7 @@ pub(crate) struct Checkers {
     pub losses: LossModel,
     pub history: HistoryChecker,
     pub unreadable: UnreadableBlocks,
+    pub links: LinkChecker,
     pub metadata: MetadataChecker,
     pub own_writes: OwnWritesChecker,
     acknowledgement: AcknowledgementChecker,
@@ -128,6 +132,7 @@ impl Checkers {
             now: Time::ZERO,
             are_errors_forbidden: false,
             faults_end_at: Time::MAX,
+            links: LinkChecker::default(),
             metadata: MetadataChecker::default(),
             observations: Observations::default(),
             losses: LossModel::default(),

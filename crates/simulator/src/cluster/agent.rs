@@ -39,7 +39,7 @@ impl Agent {
         let (from, now) = (Endpoint::for_control(node), environment.read_clock(node));
         environment.set_timer(from, Some(now));
         Self {
-            route: Route { connection: incarnation, from, to: Endpoint::MANAGER },
+            route: Route::new(incarnation, from, Endpoint::MANAGER),
             registration: Registration {
                 is_returning: false,
                 cluster_id: ClusterId::default(),

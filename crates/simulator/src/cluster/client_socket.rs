@@ -108,6 +108,6 @@ impl ClientSocket {
     }
 
     fn get_route(&self, connection: u64) -> Route {
-        Route { connection, from: self.endpoint, to: self.endpoint }
+        Route::new(connection, self.endpoint, self.endpoint)
     }
 }

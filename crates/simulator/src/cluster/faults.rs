@@ -211,7 +211,7 @@ impl Cluster {
         environment.release_events(delay);
     }
 
-    /// Resets each data link to the replica node `node` for which `is_selected` returns true.
+    /// Resets each connection of a data link to the replica node `node` for which `is_selected` returns true.
     pub fn reset_links(&mut self, node: NodeId, mut is_selected: impl FnMut() -> bool) {
         let links = self.controllers.values().flat_map(ControllerProcess::iter_links);
         for link in links.filter(|link| link.to.node == node && is_selected()) {
@@ -221,6 +221,30 @@ impl Cluster {
                 self.context.environment.send_message(route, Message::ConnectionClosed);
             }
         }
+    }
+
+    /// Holds one or both directions of each connection of a data link to `node` for which `is_selected`
+    /// returns true, until [`Self::resume_connections`].
+    pub fn stall_connections(&mut self, node: NodeId, mut is_selected: impl FnMut() -> bool) {
+        let links = self.controllers.values().flat_map(ControllerProcess::iter_links);
+        let routes =
+            links.filter(|link| link.to.node == node).flat_map(|link| [link, link.to_reverse()]);
+        for route in routes.filter(|_| is_selected()) {
+            tracing::trace!(
+                "fault: stall from {} to {} on channel {}",
+                route.from,
+                route.to,
+                route.channel
+            );
+            self.context.environment.stalled_routes.insert(route);
+        }
+    }
+
+    pub fn resume_connections(&mut self, node: NodeId) {
+        tracing::trace!("fault: the connections of {node} resume");
+        let environment = &mut self.context.environment;
+        environment.stalled_routes.retain(|route| route.from.node != node && route.to.node != node);
+        environment.release_events(RESUME_DURATION);
     }
 
     pub fn set_network_faults(&mut self, node: NodeId, faults: NetworkFaults) {
@@ -354,6 +378,7 @@ impl Cluster {
     pub fn remove_all_faults(&mut self) {
         self.set_commit_faults(CommitFaults::default());
         self.context.environment.deliver_assignments();
+        self.context.environment.stalled_routes.clear();
         self.remove_cuts(&Vec::from_iter(self.context.environment.cuts.iter().copied()));
         for node in self.list_replica_nodes() {
             self.set_disk_faults(node, DiskFaults::default());

@@ -8,6 +8,7 @@ mod controller_node;
 mod damaged_copies;
 mod disk;
 mod faults;
+mod link_end;
 mod manager_node;
 mod replica_node;
 mod shard_task;
@@ -37,12 +38,13 @@ use self::controller_node::ControllerProcess;
 use self::disk::VirtualDisk;
 pub use self::disk::{DiskFaults, DiskImage};
 pub use self::faults::{CommitFaults, Damage};
+pub use self::link_end::ChannelConfig;
 use self::manager_node::ManagerNode;
 use self::replica_node::ReplicaNode;
 use crate::checkers::identity::{Comparison, check_members};
 use crate::checkers::{CheckResult, Checkers, InspectedHost, Inspector, Invocation};
 use crate::environment::{Environment, HostState, Step, Time, Turn};
-use crate::message::{Endpoint, Message, NodeId};
+use crate::message::{Endpoint, Message, NodeId, Route};
 use crate::random::{Random, RandomExt};
 use crate::recorder::set_trace_time;
 use crate::releases::OldNodes;
@@ -57,6 +59,7 @@ pub struct ClusterConfig {
     pub thread_latency: Duration,
     pub disk_latency: Duration,
     pub transport: Transport,
+    pub channels: ChannelConfig,
     /// Each node's clock runs faster or slower than true time by up to this much.
     pub max_clock_drift_percent: u64,
     /// The share of flushes, takeovers and joins after which the checkers recover copies of the
@@ -84,6 +87,7 @@ impl Default for ClusterConfig {
             thread_latency: Duration::from_micros(5),
             disk_latency: Duration::from_micros(100),
             transport: Transport::UnixSocket,
+            channels: ChannelConfig::default(),
             max_clock_drift_percent: 0,
             inspection_probability: 0.05,
             index_cache_bytes: 64 << 20,
@@ -459,7 +463,8 @@ impl Cluster {
     fn run_turn(&mut self, turn: Turn) -> CheckResult {
         for message in &turn.messages {
             let route = turn.route;
-            tracing::trace!("{} -> {} #{}: {message:?}", route.from, route.to, route.connection);
+            let Route { from, to, connection, channel } = route;
+            tracing::trace!("{from} -> {to} #{connection}.{channel}: {message:?}");
             if let Message::Assignments(assignments) = message {
                 self.context.checkers.observe_assignments(route.to.node, assignments);
                 self.run_inspections()?;
@@ -478,7 +483,7 @@ impl Cluster {
             }
             (NodeId::Replica(_), _) => {
                 let (replica, context) = self.get_replica(node);
-                replica.run_turn(context, turn);
+                replica.run_turn(context, turn)?;
                 replica.has_shut_down()
             }
         };

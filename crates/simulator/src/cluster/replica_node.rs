@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use pipevol_api::{Assignments, DiskReport, NodeReport, Permissions, ReplicaDeletion};
-use pipevol_protocol::{DiskId, Frame, Refusal, Request, Response, ShardKey};
+use pipevol_protocol::{
+    DiskId, Epoch, Frame, OpenRequest, Refusal, Request, Response, ShardKey, VerifiedRequest,
+};
 use pipevol_replication::{
     DirectoryLocks, LinkId, LoadMeters, ReplicaAction, ReplicaShard, ReplicaShardConfig, Witness,
 };
@@ -16,7 +18,8 @@ use rand::Rng;
 use super::Context;
 use super::agent::Agent;
 use super::disk::{DiskImage, VirtualDisk};
-use crate::checkers::LinkKey;
+use super::link_end::{LinkEnd, LinkInput};
+use crate::checkers::{CheckResult, LinkKey};
 use crate::environment::Turn;
 use crate::message::{Endpoint, Machine, Message, NodeId, Route};
 
@@ -44,8 +47,7 @@ pub(super) struct ReplicaProcess {
     space_budget: SpaceBudget,
     directory_locks: DirectoryLocks,
     shards: BTreeMap<ShardKey, ReplicaShard>,
-    /// The route to the controller of each link.
-    links: BTreeMap<LinkId, Route>,
+    links: BTreeMap<LinkId, LinkEnd<Response, VerifiedRequest>>,
     assignments: Assignments,
     pending_deletions: Vec<ReplicaDeletion>,
     inventory: StoreInventory,
@@ -99,7 +101,7 @@ impl ReplicaNode {
         let Some(process) = self.process.take() else { return Vec::new() };
         self.disk.interrupt_requests(&mut context.environment.random, |_| true);
         self.disk.journal = None;
-        process.links.into_values().chain([process.agent.route]).collect()
+        process.links.values().flat_map(LinkEnd::iter_routes).chain([process.agent.route]).collect()
     }
 
     pub fn begin_shutdown(&mut self, context: &mut Context) {
@@ -114,35 +116,54 @@ impl ReplicaNode {
         })
     }
 
-    pub fn run_turn(&mut self, context: &mut Context, turn: Turn) {
+    pub fn run_turn(&mut self, context: &mut Context, turn: Turn) -> CheckResult {
         let Machine::Store(volume, shard) = turn.route.to.machine else {
-            return self.run_control_turn(context, turn);
+            self.run_control_turn(context, turn);
+            return Ok(());
         };
         let key = ShardKey { volume, shard };
         self.resize_staging_ring(context);
-        let link = self.find_or_accept_link(context, key, &turn);
+        let link = self.find_or_accept_link(context, key, &turn)?;
         if link.is_none() {
             context.refuse_connection(&turn);
         }
-        let Some(process) = &mut self.process else { return };
-        let Some(shard) = process.shards.get_mut(&key) else { return };
+        let Some(process) = &mut self.process else { return Ok(()) };
+        let Some(shard) = process.shards.get_mut(&key) else { return Ok(()) };
         let now = context.environment.read_clock(self.node);
+        let mut link = link.and_then(|link| Some((link, process.links.get_mut(&link)?)));
         for message in turn.messages {
-            match (message, link) {
+            match (message, &mut link) {
                 (Message::DiskCompletion(id, result), _) => {
                     self.disk.record_delivery(context, key, id, &result);
                     shard.handle_disk_completion(now, id, result);
                 }
                 (_, None) => {}
-                (Message::Request(frame), Some(link)) => shard.handle_request(now, link, frame),
-                (Message::ConnectionClosed, Some(link)) => {
-                    process.links.remove(&link);
-                    shard.handle_link_closed(link);
+                (Message::Request(frame), Some((link, end))) => match frame.message {
+                    Request::Open(_) => shard.handle_request(now, *link, frame),
+                    Request::JoinChannel(_) => {}
+                    _ => {
+                        let frame = frame.map_message(VerifiedRequest::verify_request);
+                        end.receive_input(turn.route, LinkInput::Frame(frame));
+                    }
+                },
+                (Message::ConnectionClosed, Some((_, end))) => {
+                    end.receive_input(turn.route, LinkInput::Closed);
                 }
                 (message, _) => unreachable!("a replica received {message:?}"),
             }
         }
+        if let Some((link, end)) = link {
+            while let Some(input) = end.poll_input(context)? {
+                let LinkInput::Frame(frame) = input else {
+                    process.links.remove(&link);
+                    shard.handle_link_closed(link);
+                    break;
+                };
+                shard.handle_verified_request(now, link, frame);
+            }
+        }
         self.execute_actions(context, key);
+        Ok(())
     }
 
     /// The target is the same for many turns, so that the ring reaches every size under load.
@@ -164,17 +185,48 @@ impl ReplicaNode {
         context: &mut Context,
         key: ShardKey,
         turn: &Turn,
-    ) -> Option<LinkId> {
-        let process = self.process.as_mut().filter(|_| turn.route.from.node != self.node)?;
-        let reply_route = turn.route.to_reverse();
-        let Some(Message::Request(Frame { epoch, message: Request::Open(request), .. })) =
-            turn.messages.first()
+    ) -> CheckResult<Option<LinkId>> {
+        let Some(process) = self.process.as_mut().filter(|_| turn.route.from.node != self.node)
         else {
-            return Some(*process.links.iter().find(|(_, route)| **route == reply_route)?.0);
+            return Ok(None);
         };
+        let reply_route = turn.route.to_reverse();
+        match turn.messages.first() {
+            Some(Message::Request(Frame { epoch, message: Request::Open(request), .. })) => {
+                Ok(self.accept_link(context, reply_route, *epoch, request))
+            }
+            Some(Message::Request(Frame {
+                epoch, message: Request::JoinChannel(request), ..
+            })) => {
+                let shard = process.shards.get(&key).filter(|_| request.disk == self.disk.image.id);
+                let link = shard.and_then(|shard| shard.find_channel_link(*epoch, request));
+                let Some(end) = link.and_then(|link| process.links.get_mut(&link)) else {
+                    tracing::debug!("replica refused a channel of a closed link");
+                    return Ok(None);
+                };
+                let is_accepted = end.accept_channel(context, reply_route)?;
+                Ok(link.filter(|_| is_accepted))
+            }
+            _ => {
+                let mut links = process.links.iter();
+                let entry =
+                    links.find(|(_, end)| end.iter_routes().any(|route| route == reply_route));
+                Ok(entry.map(|(link, _)| *link))
+            }
+        }
+    }
+
+    fn accept_link(
+        &mut self,
+        context: &mut Context,
+        reply_route: Route,
+        epoch: Epoch,
+        request: &OpenRequest,
+    ) -> Option<LinkId> {
+        let (process, key) = (self.process.as_mut()?, request.key);
         if request.disk != self.disk.image.id {
             tracing::debug!("connection reached a node without the replica's disk");
-            let frame = Frame::new(*epoch, Response::Refused(Refusal::UnknownDisk));
+            let frame = Frame::new(epoch, Response::Refused(Refusal::UnknownDisk));
             context.environment.send_message(reply_route, Message::Response(frame));
             return None;
         }
@@ -186,7 +238,7 @@ impl ReplicaNode {
             return None;
         }
         let link = LinkId(context.environment.allocate_id());
-        process.links.insert(link, reply_route);
+        process.links.insert(link, LinkEnd::new(context, reply_route));
         self.find_or_start_shard(context, key);
         Some(link)
     }
@@ -216,8 +268,7 @@ impl ReplicaNode {
     fn execute_actions(&mut self, context: &mut Context, key: ShardKey) {
         let Some(process) = &mut self.process else { return };
         let Some(shard) = process.shards.get_mut(&key) else { return };
-        let Context { environment, checkers, .. } = context;
-        let (now, disk) = (environment.read_clock(self.node), self.disk.image.id);
+        let (now, disk) = (context.environment.read_clock(self.node), self.disk.image.id);
         let available_bytes = self.disk.image.files.get_available_bytes();
         process.space_budget.start_measurement().record_result(available_bytes);
         shard.handle_space_change(now);
@@ -230,21 +281,21 @@ impl ReplicaNode {
         while let Some(action) = shard.poll_action(now) {
             match action {
                 ReplicaAction::Send { link, frame } => {
-                    if let Some(&route) = process.links.get(&link) {
-                        let link = LinkKey::new(disk, key, frame.epoch, route);
-                        checkers.observe_sent_response(link, &frame.message);
-                        environment.send_message(route, Message::Response(frame));
+                    if let Some(end) = process.links.get_mut(&link) {
+                        let link = LinkKey::new(disk, key, frame.epoch, end.route);
+                        context.checkers.observe_sent_response(link, &frame.message);
+                        end.send_frame(context, frame);
                     }
                 }
                 ReplicaAction::Close { link } => {
-                    if let Some(route) = process.links.remove(&link) {
-                        environment.send_message(route, Message::ConnectionClosed);
-                    }
+                    process.links.remove(&link).into_iter().for_each(|end| end.close_link(context));
                 }
-                ReplicaAction::Disk(request) => self.disk.start_request(environment, key, request),
+                ReplicaAction::Disk(request) => {
+                    self.disk.start_request(&mut context.environment, key, request)
+                }
                 ReplicaAction::PublishSummary(summary) => {
                     if !process.inventory.list_uninspected_stores().is_empty() {
-                        process.agent.request_heartbeat(environment);
+                        process.agent.request_heartbeat(&mut context.environment);
                     }
                     process.inventory.handle_summary(disk, key, summary.ok());
                 }
@@ -254,7 +305,7 @@ impl ReplicaNode {
             }
         }
         let endpoint = Endpoint { node: self.node, machine: Machine::Store(key.volume, key.shard) };
-        environment.set_timer(endpoint, shard.poll_timeout());
+        context.environment.set_timer(endpoint, shard.poll_timeout());
     }
 
     fn run_control_turn(&mut self, context: &mut Context, turn: Turn) {
@@ -289,14 +340,14 @@ impl ReplicaNode {
             return process.pending_deletions.push(deletion);
         }
         tracing::debug!(node = %self.node, ?volume, "manager ordered the deletion of a replica");
-        let environment = &mut context.environment;
         let is_deleted = |endpoint: Endpoint| {
             endpoint.node == self.node
                 && matches!(endpoint.machine, Machine::Store(id, _) if id == volume)
         };
-        for (_, route) in process.links.extract_if(.., |_, route| is_deleted(route.from)) {
-            environment.send_message(route, Message::ConnectionClosed);
+        for (_, mut end) in process.links.extract_if(.., |_, end| is_deleted(end.route.from)) {
+            end.drop_connections(context);
         }
+        let environment = &mut context.environment;
         environment.discard_messages(|route| is_deleted(route.from) && is_deleted(route.to));
         process.shards.retain(|key, _| key.volume != volume);
         self.witnesses.retain(|(_, key), _| key.volume != volume);

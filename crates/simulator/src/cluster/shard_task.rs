@@ -2,11 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
+use std::time::Instant;
 
-use pipevol_protocol::{DiskId, OwnerId, Request, ShardKey, StoreRequest};
+use pipevol_protocol::{DiskId, OwnerId, Request, Response, ShardKey, StoreRequest};
 use pipevol_replication::{CopyBudget, LinkId, ShardAction, ShardController, ShardLimits};
 
 use super::Context;
+use super::link_end::{LinkEnd, LinkInput};
 use crate::checkers::{CheckResult, LinkKey};
 use crate::environment::Turn;
 use crate::message::{Endpoint, Machine, Message, NodeId, Route};
@@ -16,7 +18,7 @@ pub(super) struct ShardTask {
     owner: OwnerId,
     key: ShardKey,
     pub controller: ShardController,
-    links: BTreeMap<LinkId, (DiskId, Route)>,
+    links: BTreeMap<LinkId, (DiskId, LinkEnd<Request, Response>)>,
 }
 
 impl ShardTask {
@@ -32,35 +34,26 @@ impl ShardTask {
         Self { endpoint, owner, key, controller, links: BTreeMap::new() }
     }
 
+    /// The route of each connection.
     pub fn iter_links(&self) -> impl Iterator<Item = Route> {
-        self.links.values().map(|(_, route)| *route)
+        self.links.values().flat_map(|(_, end)| end.iter_routes())
     }
 
     /// Returns `Break` once the shard has exited.
     pub fn run_turn(&mut self, context: &mut Context, turn: Turn) -> CheckResult<ControlFlow<()>> {
         let now = context.environment.read_clock(self.endpoint.node);
-        let link = LinkId(turn.route.connection);
         let mut is_exiting = false;
         for message in turn.messages {
             match message {
                 Message::ShardRequest(request) => self.controller.handle_request(now, request),
                 Message::ShardCommand(command) => self.controller.handle_command(now, command),
                 Message::ShardExit => is_exiting = true,
-                Message::Response(frame) => {
-                    if let Some(&(disk, route)) = self.links.get(&link) {
-                        let link_key = LinkKey::new(disk, self.key, frame.epoch, route);
-                        context.checkers.observe_received_response(link_key, &frame.message)?;
-                        self.controller.handle_response(now, link, frame);
-                    }
-                }
-                Message::ConnectionClosed => {
-                    if self.links.remove(&link).is_some() {
-                        self.controller.handle_link_closed(now, link);
-                    }
-                }
+                Message::Response(frame) => self.receive_input(turn.route, LinkInput::Frame(frame)),
+                Message::ConnectionClosed => self.receive_input(turn.route, LinkInput::Closed),
                 message => unreachable!("a shard received {message:?}"),
             }
         }
+        self.deliver_responses(context, now)?;
         if self.controller.poll_timeout().is_some_and(|deadline| deadline <= now) {
             self.controller.handle_timeout(now);
         }
@@ -68,13 +61,37 @@ impl ShardTask {
             self.execute_action(context, action)?;
         }
         if is_exiting {
-            for route in self.iter_links() {
-                context.environment.send_message(route, Message::ConnectionClosed);
-            }
+            self.links.values_mut().for_each(|(_, end)| end.drop_connections(context));
             return Ok(ControlFlow::Break(()));
         }
         context.environment.set_timer(self.endpoint, self.controller.poll_timeout());
         Ok(ControlFlow::Continue(()))
+    }
+
+    fn receive_input(&mut self, route: Route, input: LinkInput<Response>) {
+        if let Some((_, end)) = self.links.get_mut(&LinkId(route.connection)) {
+            end.receive_input(route, input);
+        }
+    }
+
+    fn deliver_responses(&mut self, context: &mut Context, now: Instant) -> CheckResult {
+        let mut closed_link = None;
+        for (&link, (disk, end)) in &mut self.links {
+            end.change_channels(context);
+            while let Some(input) = end.poll_input(context)? {
+                let LinkInput::Frame(frame) = input else {
+                    closed_link = Some(link);
+                    self.controller.handle_link_closed(now, link);
+                    break;
+                };
+                let link_key = LinkKey::new(*disk, self.key, frame.epoch, end.route);
+                context.checkers.observe_received_response(link_key, &frame.message)?;
+                self.controller.handle_response(now, link, frame);
+            }
+        }
+        // A turn has the input of one connection.
+        self.links.retain(|link, _| Some(*link) != closed_link);
+        Ok(())
     }
 
     fn execute_action(&mut self, context: &mut Context, action: ShardAction) -> CheckResult {
@@ -83,20 +100,26 @@ impl ShardTask {
             ShardAction::Connect { link, disk, address } => {
                 let machine = Machine::Store(self.key.volume, self.key.shard);
                 let to = Endpoint { node: context.listeners[&address], machine };
-                self.links
-                    .insert(link, (disk, Route { connection: link.0, from: self.endpoint, to }));
+                let end = LinkEnd::new(context, Route::new(link.0, self.endpoint, to));
+                self.links.insert(link, (disk, end));
                 return Ok(());
             }
             ShardAction::Send { link, frame } => {
-                let Some(&(disk, route)) = self.links.get(&link) else { return Ok(()) };
-                let link_key = LinkKey::new(disk, self.key, frame.epoch, route);
+                let Some((disk, end)) = self.links.get_mut(&link) else { return Ok(()) };
+                let link_key = LinkKey::new(*disk, self.key, frame.epoch, end.route);
                 context.checkers.observe_request(link_key, &frame.message)?;
                 context.transition_count += u64::from(is_transition(&frame.message));
-                (route, Message::Request(frame))
+                let faults = context.environment.get_host(end.route.to.node).network_faults;
+                let is_copy =
+                    matches!(frame.message, Request::Store(StoreRequest::SetRecordCopy(_)));
+                if !(is_copy && faults.drops_record_copies) {
+                    end.send_frame(context, frame);
+                }
+                return Ok(());
             }
             ShardAction::Close { link } => {
-                let Some((_, route)) = self.links.remove(&link) else { return Ok(()) };
-                (route, Message::ConnectionClosed)
+                self.links.remove(&link).into_iter().for_each(|(_, end)| end.close_link(context));
+                return Ok(());
             }
             ShardAction::Reply(reply) => {
                 let router = Machine::Router(self.owner, reply.client);

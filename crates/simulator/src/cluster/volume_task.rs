@@ -215,7 +215,7 @@ impl VolumeTask {
         let Context { environment, checkers, commit_faults, .. } = context;
         checkers.observe_proposal(&request.membership);
         let connection = environment.allocate_id();
-        let route = Route { connection, from: self.get_endpoint(), to: Endpoint::MANAGER };
+        let route = Route::new(connection, self.get_endpoint(), Endpoint::MANAGER);
         let deadline = environment.read_clock(self.node) + COMMIT_TIMEOUT;
         let previous = self.pending_commit.replace(PendingCommit { connection, deadline });
         assert!(previous.is_none(), "the controller has two commits in flight");

@@ -7,7 +7,10 @@ pub(crate) enum FaultKind {
     ExtraConnection,
     StalledRequests,
     Delay,
+    /// A constant delay, or packet loss.
+    DegradedLink,
     LinkReset,
+    StalledConnections,
     OneWayCut,
     Isolation,
     ClockRate,
@@ -67,6 +70,7 @@ impl FaultKind {
         Self::Freeze, Self::StaggeredPowerLoss, Self::ClusterRollback, Self::IndexDamage,
         Self::ClusterDamage, Self::RestoredMetadata, Self::UnmarkedMetadata, Self::EmptyMetadata,
         Self::ForkedHistory, Self::ClusterFullDisks, Self::PowerLossAfterEviction,
+        Self::DegradedLink, Self::StalledConnections,
     ];
 
     pub fn affects_one_replica(self) -> bool {

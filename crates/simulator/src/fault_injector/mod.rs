@@ -34,7 +34,6 @@ pub(crate) struct FaultConfig {
     /// Whether a disk may be wiped, rolled back or damaged while no other member has every flushed
     /// write. A salvage ends the check of a volume's history, so most runs avoid that.
     pub may_destroy_last_copy: bool,
-    pub reorder_probability: f64,
 }
 
 /// The end of a fault, or its next step.
@@ -56,7 +55,8 @@ enum Repair {
     /// Kills the nodes, and starts each after a random time.
     RestartNodes(Vec<NodeId>),
     RemoveCuts(Vec<(NodeId, NodeId)>),
-    RemoveDelay(NodeId),
+    RemoveNetworkFaults(NodeId),
+    ResumeConnections(NodeId),
     RemoveDiskFaults(NodeId),
     FreeSpace(NodeId),
     RemoveCommitFaults,
@@ -86,9 +86,6 @@ impl FaultInjector {
             damaged_node: None,
             stalls_end_at: Time::ZERO,
         };
-        for node in cluster.list_replica_nodes() {
-            injector.set_delay(cluster, node, Duration::ZERO);
-        }
         injector.announce_end_of_faults(cluster);
         injector
     }
@@ -129,7 +126,10 @@ impl FaultInjector {
                     workload.read_through_deposed_controllers(cluster);
                     cluster.start_node(node);
                 }
-                Repair::RemoveDelay(node) => self.set_delay(cluster, node, Duration::ZERO),
+                Repair::RemoveNetworkFaults(node) => {
+                    cluster.set_network_faults(node, NetworkFaults::default())
+                }
+                Repair::ResumeConnections(node) => cluster.resume_connections(node),
                 Repair::RemoveDiskFaults(node) => {
                     let reverses_stalled_requests = self.random.random();
                     cluster.set_disk_faults(
@@ -242,8 +242,13 @@ impl FaultInjector {
                 vec![Repair::RemoveCommitFaults]
             }
             FaultKind::LinkReset => {
-                cluster.reset_links(replica, || self.random.random_ratio(2, 3));
+                let probability = self.random.choose_value(&[0.2, 0.7]);
+                cluster.reset_links(replica, || self.random.random_bool(probability));
                 Vec::new()
+            }
+            FaultKind::StalledConnections => {
+                cluster.stall_connections(replica, || self.random.random_ratio(1, 4));
+                vec![Repair::ResumeConnections(replica)]
             }
             _ if kind <= FaultKind::PowerLoss => {
                 let node = self.random.choose_value(&[node, replica]);
@@ -271,10 +276,15 @@ impl FaultInjector {
         node: NodeId,
     ) -> CheckResult<Option<Repair>> {
         match kind {
-            FaultKind::Delay => {
-                let delay = self.sample_delay();
-                self.set_delay(cluster, node, delay);
-                return Ok(Some(Repair::RemoveDelay(node)));
+            FaultKind::Delay | FaultKind::DegradedLink => {
+                let mut faults = NetworkFaults::default();
+                match (kind, self.random.random()) {
+                    (FaultKind::Delay, _) => faults.delay = self.sample_delay(),
+                    (_, true) => faults.constant_delay = self.sample_delay() / 10,
+                    (_, false) => faults.loss_probability = self.random.choose_value(&[0.03, 0.2]),
+                }
+                cluster.set_network_faults(node, faults);
+                return Ok(Some(Repair::RemoveNetworkFaults(node)));
             }
             FaultKind::OneWayCut => {
                 let controllers = cluster.iter_clients().map(|client| client.node);
@@ -419,14 +429,6 @@ impl FaultInjector {
     fn schedule_repair(&mut self, now: Time, repair: Repair) {
         let time = now + self.sample_duration();
         self.repairs.push((time, repair));
-    }
-
-    fn set_delay(&self, cluster: &mut Cluster, node: NodeId, delay: Duration) {
-        let reorder_probability = self.config.reorder_probability;
-        cluster.set_network_faults(
-            node,
-            NetworkFaults { delay, reorder_probability, ..Default::default() },
-        );
     }
 
     fn sample_duration(&mut self) -> Duration {

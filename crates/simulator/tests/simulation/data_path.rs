@@ -25,14 +25,17 @@ fn assert_replicas_agree(simulation: &mut Simulation) -> CheckResult {
 #[test]
 fn writes_that_arrive_in_opposite_orders_leave_identical_replicas() -> CheckResult {
     let shard_limits = ShardLimits { frame_block_count: 1, ..Default::default() };
-    let config =
-        ClusterConfig { shard_limits, thread_latency: Duration::ZERO, ..Default::default() };
+    let channels =
+        ChannelConfig { open_probability: 1.0, min_block_count: 1, ..Default::default() };
+    let config = ClusterConfig {
+        shard_limits,
+        channels,
+        thread_latency: Duration::ZERO,
+        ..Default::default()
+    };
     let mut simulation = start_empty_volume(config, VolumeConfig::default())?;
-    let faults = NetworkFaults { reorder_probability: 1.0, ..Default::default() };
-    simulation.cluster.set_network_faults(REPLICAS[0], faults);
-    simulation.submit_request(build_write(0));
-    simulation.submit_request(build_write(0));
-    assert_reaches_path("mutations arrived before their predecessors", || {
+    (0..16).for_each(|_| simulation.submit_request(build_write(0)));
+    assert_reaches_path("frame arrived before its predecessor", || {
         assert_replicas_agree(&mut simulation)
     })
 }

@@ -8,6 +8,7 @@ use pipevol_simulator::{SeedReport, run_seed, run_seeds};
 
 /// A change that makes one of these unreachable has weakened the simulation.
 const REQUIRED_PATHS: &[&str] = &[
+    "channel closes, and its link continues",
     "commit outcome is unknown",
     "controller takes over from itself",
     "copy is erased beside a member that has had damage",
@@ -20,15 +21,18 @@ const REQUIRED_PATHS: &[&str] = &[
     "event ReplicaRetired",
     "event VolumeSalvaged",
     "eviction waits for another member to sync",
+    "frame arrived before its predecessor",
+    "full reorder window stops a connection",
     "live mutation superseded a pending copy",
+    "loss of a channel closes its link",
     "member resumed after a reconnect",
     "member returned unproven or without acknowledged writes",
     "member serves until its eviction, before it stops",
-    "mutations arrived before their predecessors",
     "node of the previous release is upgraded",
     "old metadata starts a second history without evidence",
     "read hedged",
     "repair changes a lost range",
+    "replica refused a channel of a closed link",
     "replica refused a fenced controller",
     "takeover commits an intent that the replicas have completed",
     "takeover reconciles members that differ",
