@@ -115,22 +115,28 @@ fn member_that_fills_up_after_a_stall_is_evicted_before_any_write_fails() -> Che
 
 /// Every disk fills up during an overwrite from the third stripe on. Also returns the last block's flushed content.
 fn start_blocked_overwrite(
+    seed: u64,
     available_mib: [u64; 3],
     idle_time: Duration,
 ) -> CheckResult<(Simulation, Vec<u8>)> {
     let volume =
         VolumeConfig { size_bytes: 8 * STRIPE_BYTES, shard_count: 1, ..Default::default() };
-    let mut simulation = start_empty_volume(ClusterConfig::default(), volume)?;
+    let mut simulation = start_empty_volume(ClusterConfig { seed, ..Default::default() }, volume)?;
     simulation.cluster.set_errors_forbidden(false);
     simulation.write_stripes(8)?;
     let flushed = simulation.read_block(LAST_WRITTEN_BLOCK)?;
     simulation.run_for(idle_time)?;
+    if idle_time.is_zero() {
+        // The store measures its free space between the frames, as one that is in use does.
+        let faults = NetworkFaults { mutation_interval: MILLISECOND, ..Default::default() };
+        simulation.cluster.set_network_faults(REPLICAS[0], faults);
+    }
     block_write(&mut simulation, available_mib)?;
     Ok((simulation, flushed))
 }
 
-fn read_during_overwrite(available_mib: [u64; 3], idle_time: Duration) -> CheckResult {
-    let (mut simulation, flushed) = start_blocked_overwrite(available_mib, idle_time)?;
+fn read_during_overwrite(seed: u64, available_mib: [u64; 3], idle_time: Duration) -> CheckResult {
+    let (mut simulation, flushed) = start_blocked_overwrite(seed, available_mib, idle_time)?;
     for block in (FIRST_WRITTEN_BLOCK..).step_by(256).take(6) {
         let result = simulation.execute_request(build_read(block))?;
         assert!(result.is_ok(), "the read waits for the blocked write: {result:?}");
@@ -142,21 +148,21 @@ fn read_during_overwrite(available_mib: [u64; 3], idle_time: Duration) -> CheckR
 
 #[test]
 fn read_passes_a_write_that_waits_for_space() -> CheckResult {
-    read_during_overwrite([0, 40, 40], Duration::ZERO)
+    (0..12).try_for_each(|seed| read_during_overwrite(seed, [0, 40, 40], Duration::ZERO))
 }
 
 /// Open: see journal/bugs/trim-evicts-full-members.md. The idle store has an old figure of its free space.
 #[test]
 #[should_panic(expected = "the read waits for the blocked write")]
 fn read_passes_a_write_that_every_member_has_admitted() {
-    read_during_overwrite([0, 40, 40], 15 * SECOND).unwrap();
+    read_during_overwrite(0, [0, 40, 40], 15 * SECOND).unwrap();
 }
 
 /// Open: see journal/bugs/trim-evicts-full-members.md.
 #[test]
 #[should_panic(expected = "the trim has evicted a member")]
 fn trim_behind_a_blocked_overwrite_evicts_no_member() {
-    let (mut simulation, _) = start_blocked_overwrite([0, 40, 40], Duration::ZERO).unwrap();
+    let (mut simulation, _) = start_blocked_overwrite(0, [0, 40, 40], Duration::ZERO).unwrap();
     simulation.execute_request(TRIM).unwrap().expect("the trim succeeds");
     assert_eq!(simulation.get_eviction_count(), 0, "the trim has evicted a member");
 }
