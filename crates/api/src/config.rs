@@ -283,8 +283,9 @@ pub struct ManagerPolicy {
     pub node_timeout_ms: u64,
     /// A replica that is unreachable or cannot rebuild for this long gets a replacement.
     pub replacement_grace_ms: u64,
-    /// The most rebuilds that one node is the target of, and the most that it is the source of.
-    pub max_rebuilds_per_node: usize,
+    /// The most rebuilds that one node is the target of, and the most that it is the source of. Without
+    /// it, only the budgets of the links and disks limit them.
+    pub max_rebuilds_per_node: Option<usize>,
     /// A disk with less free space receives no new replica.
     pub min_available_bytes: u64,
     /// A disk with a smaller share of free space is `filling`. No optional move takes a disk below it.
@@ -306,7 +307,7 @@ impl ManagerPolicy {
         let heartbeat_interval_ms = crate::HEARTBEAT_INTERVAL.as_millis() as u64;
         for (key, value, bound) in [
             ("node_timeout_ms", self.node_timeout_ms, heartbeat_interval_ms),
-            ("max_rebuilds_per_node", self.max_rebuilds_per_node as u64, 0),
+            ("max_rebuilds_per_node", self.max_rebuilds_per_node.unwrap_or(usize::MAX) as u64, 0),
             ("certificate_lifetime_ms", self.certificate_lifetime_ms, 0),
         ] {
             if value <= bound {
@@ -332,7 +333,7 @@ impl Default for ManagerPolicy {
         Self {
             node_timeout_ms: 5_000,
             replacement_grace_ms: 60_000,
-            max_rebuilds_per_node: 4,
+            max_rebuilds_per_node: None,
             min_available_bytes: 16 << 20,
             space_warning_percent: 15,
             space_move_percent: 10,
@@ -362,7 +363,7 @@ mod tests {
 
     #[test]
     fn policy_that_allows_no_rebuild_is_refused() {
-        let policy = ManagerPolicy { max_rebuilds_per_node: 0, ..Default::default() };
+        let policy = ManagerPolicy { max_rebuilds_per_node: Some(0), ..Default::default() };
         assert!(policy.validate().unwrap_err().message.contains("max_rebuilds_per_node"));
     }
 

@@ -90,6 +90,9 @@ pub struct ReplicaSpec {
     pub node: String,
     pub address: SocketAddr,
     pub directive: ReplicaDirective,
+    /// With [`ReplicaDirective::RebuildDeferred`]: a running copy stops, for that of a volume with fewer copies.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_rebuild_paused: bool,
     /// It has no rack if the volume's failure domain is the host.
     #[serde(default)]
     pub domains: DomainHashes,

@@ -123,7 +123,7 @@ fn generate_cluster(random: &mut Random, replica_count: usize) -> ClusterConfig 
         manager_policy: ManagerPolicy {
             node_timeout_ms: random.choose_value(&[2000, 5000]),
             replacement_grace_ms: random.choose_value(&[0, 3000, 60_000]),
-            max_rebuilds_per_node: random.choose_value(&[1, 4]),
+            max_rebuilds_per_node: random.choose_value(&[Some(1), None]),
             ..ManagerPolicy::default()
         },
         old_nodes: OldNodes::default(),

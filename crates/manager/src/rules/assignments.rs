@@ -72,6 +72,7 @@ fn build_spec(cluster: &Cluster, record: &VolumeRecord) -> VolumeSpec {
             node: node.name.clone(),
             address: node.registration.address,
             directive,
+            is_rebuild_paused: cluster.repair.is_rebuild_paused(record.id, disk),
             domains: cluster.placement.get_domains(disk, record.failure_domain),
         }
     });

@@ -86,7 +86,7 @@ fn replacements_reserve_space_and_go_only_where_they_fit() {
 #[test]
 fn queued_rebuild_does_not_start_on_a_disk_that_has_filled_meanwhile() {
     let policy = ManagerPolicy {
-        max_rebuilds_per_node: 1,
+        max_rebuilds_per_node: Some(1),
         replacement_grace_ms: 5000,
         rebalancing: false,
         ..Default::default()

@@ -22,6 +22,7 @@ mod random_faults;
 mod recovery;
 mod recovery_evidence;
 mod repair;
+mod repair_budget;
 mod repeated_requests;
 mod replaced_controllers;
 mod scale;

@@ -155,7 +155,7 @@ fn removed_replica_is_missing_after_a_clean_stop_while_another_controller_node_i
 
 #[test]
 fn replica_without_a_store_is_missing_only_once_its_rebuild_was_admitted() {
-    let policy = ManagerPolicy { max_rebuilds_per_node: 1, ..Default::default() };
+    let policy = ManagerPolicy { max_rebuilds_per_node: Some(1), ..Default::default() };
     let mut fleet = Fleet::with_policy(1, 1, 1, policy);
     for name in ["first", "second"] {
         fleet.create_volume(name, 1).unwrap();

@@ -289,7 +289,8 @@ fn copy_of_a_disk_replaces_the_original_only_after_the_removal_of_its_node() {
 
 #[test]
 fn rebuilds_are_limited_and_start_with_the_fewest_copies() {
-    let mut fleet = Fleet::new(1, 3, 3);
+    let policy = ManagerPolicy { max_rebuilds_per_node: Some(4), ..Default::default() };
+    let mut fleet = Fleet::with_policy(1, 3, 3, policy);
     create_volumes(&mut fleet, 20);
     fleet.create_volume("pair", 2).unwrap();
     let node = fleet.list_replica_nodes("pair").remove(0);
@@ -303,14 +304,18 @@ fn rebuilds_are_limited_and_start_with_the_fewest_copies() {
         fleet.run_step();
         fleet.nodes["c0"].rebuilds.len()
     });
-    assert_eq!(counts.max(), Some(ManagerPolicy::default().max_rebuilds_per_node));
+    assert_eq!(counts.max(), Some(4));
     fleet.assert_converged();
 }
 
 #[test]
 fn admission_passes_on_only_after_the_controller_has_seen_its_withdrawal() {
-    let policy = ManagerPolicy { node_timeout_ms: 60_000, ..ManagerPolicy::default() };
-    let limit = policy.max_rebuilds_per_node;
+    let limit = 4;
+    let policy = ManagerPolicy {
+        node_timeout_ms: 60_000,
+        max_rebuilds_per_node: Some(limit),
+        ..Default::default()
+    };
     let mut fleet = Fleet::with_policy(1, 3, 3, policy);
     create_volumes(&mut fleet, 20);
     fleet.stop_node("r0");

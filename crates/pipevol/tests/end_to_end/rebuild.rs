@@ -215,7 +215,8 @@ fn rebuilds_of_a_hundred_replicas_are_admitted_gradually() {
         |count| *count >= VOLUME_COUNT,
     );
 
-    let limit = pipevol_api::ManagerPolicy::default().max_rebuilds_per_node;
+    // The least budget of a disk admits this many rebuilds without data.
+    let limit = 16;
     let mut rebuilding = BTreeSet::new();
     for (kind, volume) in cluster.list_volume_events() {
         match kind {

@@ -389,6 +389,14 @@ impl VolumeController {
             }
             // The manager withdraws an admission that is not used in time, and admits another.
             Stage::Opened if replica.directive == ReplicaDirective::RebuildDeferred => return,
+            // The target keeps its cursor, so the next admission resumes the copy.
+            Stage::Rebuilding
+                if replica.is_rebuild_paused
+                    && replica.directive == ReplicaDirective::RebuildDeferred =>
+            {
+                tracing::debug!("rebuild is paused for a more urgent one");
+                return self.context.cancel_attempt(disk);
+            }
             // The target would become incomplete, and no source could complete it.
             Stage::Opened if self.get_status().outage.is_some() => return,
             // A rebuild can start with a catalog change, which would stall I/O behind a clone.

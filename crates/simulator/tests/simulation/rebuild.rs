@@ -178,7 +178,8 @@ fn node_with_the_last_healthy_replica_cannot_be_removed_or_drained() -> CheckRes
 #[test]
 fn restarted_node_with_100_replicas_is_rebuilt_gradually() -> CheckResult {
     let config = ClusterConfig { inspection_probability: 0.0, ..Default::default() };
-    let max_rebuild_count = config.manager_policy.max_rebuilds_per_node;
+    // The least budget of a disk admits this many rebuilds with little data.
+    let max_rebuild_count = 16;
     let volume = VolumeConfig { shard_count: 1, ..Default::default() };
     let mut simulation = start_empty_volume(config, volume)?;
     (2..=100).try_for_each(|id| simulation.create_volume(VolumeId(id), volume))?;

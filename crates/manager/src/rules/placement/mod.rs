@@ -4,6 +4,7 @@
 mod candidate;
 mod ranking;
 mod space_limits;
+mod spread;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -110,16 +111,19 @@ impl Placement {
         })
     }
 
-    /// The least loaded disk that satisfies `request`. Disks that stay above the space warning come first.
-    /// `find_conflict` says why an earlier store of the volume excludes a disk.
+    /// A disk that satisfies `request`. Disks that stay above the space warning come first.
+    /// `find_conflict` says why an earlier store of the volume excludes a disk, and `select_disk` receives
+    /// the eligible ones in ascending order of load.
     pub fn choose_disk(
         &self,
         request: ReplicaRequest,
         find_conflict: impl Fn(DiskId) -> Option<Exclusion>,
+        select_disk: impl Fn(&mut dyn Iterator<Item = (DiskId, u64)>) -> Option<DiskId>,
     ) -> Result<DiskId, ApiError> {
         let find_disk = |request| {
-            let mut candidates = self.iter_disks().map(|(id, _)| id);
-            candidates.find(|id| self.accepts_replica(request, *id) && find_conflict(*id).is_none())
+            select_disk(&mut self.iter_disks().filter(|(id, _)| {
+                self.accepts_replica(request, *id) && find_conflict(*id).is_none()
+            }))
         };
         let disk = find_disk(ReplicaRequest { urgency: Urgency::Optional, ..request })
             .or_else(|| find_disk(request));

@@ -5,6 +5,7 @@ use pipevol_protocol::{DiskId, DomainHashes};
 
 use super::candidate::{Candidate, Exclusion};
 use super::space_limits::SpaceLimits;
+use super::spread::select_spreading_disk;
 use super::{Placement, ReplicaRequest, StoreUsage, Urgency};
 use crate::rules::cluster::Cluster;
 use crate::rules::nodes::{self, Disk, Disks, Node};
@@ -140,7 +141,11 @@ pub fn choose_disk(
 ) -> Result<DiskId, ApiError> {
     let data_bytes = cluster.volumes.get(&record.id).map_or(0, |volume| volume.data_bytes);
     let request = ReplicaRequest { record, peers, data_bytes, urgency };
-    cluster.placement.choose_disk(request, |disk| find_store_conflict(cluster, record, disk))
+    cluster.placement.choose_disk(
+        request,
+        |disk| find_store_conflict(cluster, record, disk),
+        |candidates| select_spreading_disk(cluster, request, candidates),
+    )
 }
 
 /// Why an earlier store of the volume keeps `disk` from becoming the target of a rebuild.

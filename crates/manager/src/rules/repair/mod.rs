@@ -3,7 +3,10 @@
 //!
 //! [`Repair`] stores nothing. Each term derives it from the volumes' records and the nodes' reports.
 
+mod admission;
+mod budget;
 mod deletions;
+mod grace_period;
 mod rebalance;
 mod rebuilds;
 mod replicas;
@@ -14,14 +17,18 @@ use std::time::{Duration, Instant};
 
 use pipevol_protocol::{DiskId, VolumeId};
 
+use self::admission::admit_rebuilds;
+use self::budget::Budgets;
 pub use self::deletions::sweep_tombstones;
+use self::grace_period::age_rebuilds;
 pub use self::rebalance::{rebalance_replicas, relieve_filling_disks};
-use self::rebuilds::{Rebuild, admit_rebuilds, age_rebuilds};
+pub use self::rebuilds::measure_target_backlog;
+use self::rebuilds::{Rebuild, RebuildKey, measure_rebuilds};
 use self::replicas::drain_repair_queue;
 pub use self::replicas::{
     get_directive, list_removable_replicas, place_replica, repair_volume, select_retained_disks,
 };
-pub use self::reservations::update_reservations;
+pub use self::reservations::{lacks_rebuild_space, update_reservations};
 use super::cluster::Cluster;
 use super::records::VolumeRecord;
 use super::volumes::Volumes;
@@ -42,12 +49,13 @@ pub struct Repair {
     /// Why a replica that a volume needs cannot be placed.
     placement_refusals: BTreeMap<VolumeId, String>,
     /// One for each placed replica outside its volume's healthy set.
-    rebuilds: BTreeMap<(VolumeId, DiskId), Rebuild>,
-    /// Rebuilds that have lost their admission. Each counts toward the limits until its controller
+    rebuilds: BTreeMap<RebuildKey, Rebuild>,
+    /// Rebuilds that have lost their admission. Each counts toward the budgets until its controller
     /// has applied this assignments counter and reports that it is not running.
-    ending_rebuilds: BTreeMap<(VolumeId, DiskId), u64>,
+    ending_rebuilds: BTreeMap<RebuildKey, u64>,
     /// For each disk, the bytes that each unfinished rebuild has yet to copy to it.
     reservations: BTreeMap<DiskId, BTreeMap<VolumeId, u64>>,
+    budgets: Budgets,
     needs_scheduling: bool,
     scheduled_at: Instant,
     placement_retried_at: Instant,
@@ -62,6 +70,7 @@ impl Repair {
             rebuilds: BTreeMap::new(),
             ending_rebuilds: BTreeMap::new(),
             reservations: BTreeMap::new(),
+            budgets: Budgets::default(),
             needs_scheduling: false,
             scheduled_at: now,
             placement_retried_at: now,
@@ -131,6 +140,7 @@ pub fn check_progress(cluster: &mut Cluster, now: Instant) {
     }
     if !cluster.warm_up.is_active() {
         update_reservations(cluster);
+        measure_rebuilds(cluster);
         age_rebuilds(cluster);
     }
 }

@@ -4,12 +4,13 @@
 //! See journal/rebalancing.md.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Instant;
 
 use pipevol_protocol::{DiskId, VolumeId};
 
-use super::rebuilds::has_exceeded_grace_period;
+use super::grace_period::has_exceeded_grace_period;
+use super::rebuilds::has_spare_budget;
 use super::replicas::place_replica;
 use crate::rules::cluster::Cluster;
 use crate::rules::nodes::Disk;
@@ -115,20 +116,23 @@ pub fn rebalance_replicas(cluster: &mut Cluster, now: Instant) {
     for (_, disk) in cluster.repair.rebuilds.keys() {
         *rebuild_counts.entry(cluster.disks[disk].record.node.clone()).or_default() += 1;
     }
-    // Half of the rebuild capacity stays free for failures.
-    let limit = cluster.term.get_policy().max_rebuilds_per_node.div_ceil(2);
+    // A repair can exceed a budget but not this limit, so half of it stays free.
+    let limit = cluster.term.get_policy().max_rebuilds_per_node.unwrap_or(usize::MAX).div_ceil(2);
     let targets = cluster.placement.iter_disks().take(MAX_TARGET_DISKS).map(|(disk, _)| disk);
-    for target in Vec::from_iter(targets) {
-        let node = cluster.get_disk_node(target);
-        if now - node.state_changed_at < cluster.term.get_replacement_grace() {
-            continue;
-        }
-        let rebuild_count = rebuild_counts.entry(node.record.name.clone()).or_default();
-        while *rebuild_count < limit
+    let mut targets = VecDeque::from_iter(targets.filter(|disk| {
+        now - cluster.get_disk_node(*disk).state_changed_at >= cluster.term.get_replacement_grace()
+    }));
+    // The targets take turns, because the first would otherwise get all of the best moves.
+    while let Some(target) = targets.pop_front() {
+        let rebuild_count =
+            rebuild_counts.entry(cluster.disks[&target].record.node.clone()).or_default();
+        if *rebuild_count < limit
+            && has_spare_budget(cluster, target)
             && let Some((id, source)) = find_move(cluster, target)
         {
             *rebuild_count += 1;
             start_move(cluster, now, id, source, target, "to reduce the load of");
+            targets.push_back(target);
         }
     }
 }

@@ -1,59 +1,53 @@
-//! Admits rebuilds under per-node limits, and times the grace period of stale replicas.
+//! Tracks each placed replica outside its volume's healthy set, and measures what it copies.
 
-use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use pipevol_protocol::{DiskId, ReplicaState, VolumeId};
 
 use super::Repair;
-use super::replicas::list_surplus_replicas;
-use super::reservations::is_disk_full;
+use super::budget::{Backlog, CopyPath, MAX_CHARGE_BYTES, compute_charge_bytes};
 use crate::rules::cluster::Cluster;
-use crate::rules::nodes::Disk;
-use crate::rules::term::SWEEP_INTERVAL;
-use crate::rules::volumes::{self, Volume, Volumes};
+use crate::rules::volumes::{Volume, Volumes};
 
-/// An admitted rebuild that does not run for this long yields to the waiting ones.
-const START_TIMEOUT: Duration = Duration::from_secs(5);
-/// While writes wait for another member, a reachable replica has this long to start its rebuild.
-const URGENT_GRACE_PERIOD: Duration = Duration::from_secs(2);
+/// The volume and the target.
+pub(super) type RebuildKey = (VolumeId, DiskId);
 
-/// A placed replica outside the healthy set.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Admission {
+    Queued,
+    Admitted,
+    /// It runs, and must stop for a more urgent one.
+    Paused,
+}
+
 pub(super) struct Rebuild {
-    is_admitted: bool,
+    pub admission: Admission,
     /// When the rebuild was last queued, admitted or seen running.
-    active_at: Instant,
-    /// It has been admitted before, and did not finish.
-    was_admitted: bool,
+    pub active_at: Instant,
+    /// It was admitted, and then did not run in time.
+    pub has_timed_out: bool,
     /// The total time for which the replica itself prevented its rebuild.
-    failed_duration: Duration,
+    pub failed_duration: Duration,
     /// The last reported usage of a new replica. Absent if its disk already had a store of the volume.
-    pub copied_bytes: Option<u64>,
+    pub used_bytes: Option<u64>,
+    /// The controller's counter at the previous sweep.
+    reported_copied_bytes: Option<u64>,
+    /// The sum of that counter's increases.
+    copied_bytes: u64,
 }
 
-/// For each node, the number of admitted rebuilds that write to it and that may read from it.
-#[derive(Default)]
-struct RebuildLoad<'a> {
-    target_counts: BTreeMap<&'a str, usize>,
-    source_counts: BTreeMap<&'a str, usize>,
-}
-
-impl<'a> RebuildLoad<'a> {
-    fn has_capacity(&self, target: &str, sources: &[&str], limit: usize) -> bool {
-        self.target_counts.get(target).is_none_or(|count| *count < limit)
-            && sources
-                .iter()
-                .all(|node| self.source_counts.get(node).is_none_or(|count| *count < limit))
-    }
-
-    fn add_rebuild(&mut self, target: &'a str, sources: &[&'a str]) {
-        *self.target_counts.entry(target).or_default() += 1;
-        sources.iter().for_each(|node| *self.source_counts.entry(node).or_default() += 1);
+impl Rebuild {
+    /// Returns the bytes that were copied since the previous call.
+    fn sample_copied_bytes(&mut self, reported_bytes: Option<u64>) -> u64 {
+        let previous = std::mem::replace(&mut self.reported_copied_bytes, reported_bytes);
+        let bytes = reported_bytes.zip(previous).map_or(0, |(new, old)| new.saturating_sub(old));
+        self.copied_bytes = self.copied_bytes.saturating_add(bytes);
+        bytes
     }
 }
 
 impl Volume {
-    fn is_rebuilding(&self, disk: DiskId) -> bool {
+    pub(super) fn is_rebuilding(&self, disk: DiskId) -> bool {
         self.get_replica_status(disk).is_some_and(|status| status.state == ReplicaState::Rebuilding)
     }
 }
@@ -65,198 +59,79 @@ impl Repair {
         let needs_rebuild = |disk: DiskId| record.is_placed(disk) && !record.is_member(disk);
         let range = (id, DiskId(0))..=(id, DiskId(u128::MAX));
         let ended = self.rebuilds.extract_if(range, |(_, disk), _| !needs_rebuild(*disk));
-        let admitted = ended.filter(|(_, rebuild)| rebuild.is_admitted);
+        let admitted = ended.filter(|(_, rebuild)| rebuild.admission != Admission::Queued);
         self.ending_rebuilds.extend(admitted.map(|(key, _)| (key, 0)));
         for disk in record.iter_disks().filter(|disk| needs_rebuild(*disk)) {
             self.rebuilds.entry((id, disk)).or_insert(Rebuild {
-                is_admitted: false,
+                admission: Admission::Queued,
                 active_at: now,
-                was_admitted: false,
+                has_timed_out: false,
                 failed_duration: Duration::ZERO,
-                copied_bytes: None,
+                used_bytes: None,
+                reported_copied_bytes: None,
+                copied_bytes: 0,
             });
         }
     }
 
     pub fn is_rebuild_deferred(&self, id: VolumeId, disk: DiskId) -> bool {
-        self.rebuilds.get(&(id, disk)).is_some_and(|rebuild| !rebuild.is_admitted)
+        let rebuild = self.rebuilds.get(&(id, disk));
+        rebuild.is_some_and(|rebuild| rebuild.admission != Admission::Admitted)
+    }
+
+    pub fn is_rebuild_paused(&self, id: VolumeId, disk: DiskId) -> bool {
+        self.rebuilds.get(&(id, disk)).is_some_and(|rebuild| rebuild.admission == Admission::Paused)
     }
 
     pub fn restart_grace_period(&mut self, id: VolumeId, disk: DiskId) {
         if let Some(rebuild) = self.rebuilds.get_mut(&(id, disk)) {
-            (rebuild.failed_duration, rebuild.was_admitted) = (Duration::ZERO, false);
+            (rebuild.failed_duration, rebuild.has_timed_out) = (Duration::ZERO, false);
+        }
+    }
+
+    /// Nothing shows what a returning replica lacks, so its charge grows with what it has copied.
+    pub(super) fn get_rebuild_backlog(&self, key @ (id, disk): RebuildKey) -> Backlog {
+        let missing_bytes = self.get_missing_bytes(id, disk);
+        let copied_bytes = self.rebuilds.get(&key).map_or(0, |rebuild| rebuild.copied_bytes);
+        let charge_bytes = compute_charge_bytes(missing_bytes.saturating_add(copied_bytes));
+        Backlog { missing_bytes, charge_bytes }
+    }
+}
+
+/// Call this in each sweep, after the reservations are updated.
+pub(super) fn measure_rebuilds(cluster: &mut Cluster) {
+    cluster.repair.budgets.start_sweep();
+    for key @ (id, disk) in Vec::from_iter(cluster.repair.rebuilds.keys().copied()) {
+        let status = cluster.volumes[&id].get_replica_status(disk);
+        let rebuild = cluster.repair.rebuilds.get_mut(&key).expect("a listed rebuild exists");
+        let bytes =
+            rebuild.sample_copied_bytes(status.map(|status| status.statistics.copied_bytes));
+        if cluster.disks[&disk].is_usable() {
+            let (path, repair) = (CopyPath::new(cluster, id, disk), &mut cluster.repair);
+            repair.budgets.record_copied_bytes(&path, bytes);
+            repair.budgets.add_backlog(&path, repair.get_rebuild_backlog(key));
         }
     }
 }
 
-pub(super) fn has_exceeded_grace_period(cluster: &Cluster, id: VolumeId, disk: DiskId) -> bool {
-    let rebuild = cluster.repair.rebuilds.get(&(id, disk));
-    rebuild.is_some_and(|rebuild| rebuild.failed_duration > select_grace_period(cluster, id, disk))
+/// For a new replica, so that the following placements of the same pass see it.
+pub(super) fn add_backlog(cluster: &mut Cluster, id: VolumeId, disk: DiskId) {
+    let (path, repair) = (CopyPath::new(cluster, id, disk), &mut cluster.repair);
+    repair.budgets.add_backlog(&path, repair.get_rebuild_backlog((id, disk)));
 }
 
-/// An unreachable replica has none while writes wait for another member. A volume waits for the whole
-/// of a node's maintenance if two copies remain, and otherwise not at all.
-fn select_grace_period(cluster: &Cluster, id: VolumeId, disk: DiskId) -> Duration {
-    let record = &cluster.volumes[&id].record;
-    let is_reachable = cluster.disks[&disk].is_reachable();
-    match cluster.get_disk_node(disk).record.is_in_maintenance() {
-        _ if is_reachable
-            && volumes::is_below_min_replicas(&cluster.disks, &cluster.placement, record) =>
-        {
-            cluster.term.get_replacement_grace().min(URGENT_GRACE_PERIOD)
-        }
-        _ if is_reachable => cluster.term.get_replacement_grace(),
-        _ if volumes::is_below_min_replicas(&cluster.disks, &cluster.placement, record) => {
-            Duration::ZERO
-        }
-        true if volumes::count_copies(&cluster.disks, &cluster.placement, record) >= 2 => {
-            Duration::MAX
-        }
-        true => Duration::ZERO,
-        false => cluster.term.get_replacement_grace(),
-    }
+/// Whether the budgets of `disk` and of its host's link would admit another rebuild after those that are placed.
+pub(super) fn has_spare_budget(cluster: &Cluster, disk: DiskId) -> bool {
+    let budgets = &cluster.repair.budgets;
+    CopyPath::for_target(cluster, disk).iter_resources().all(|resource| {
+        budgets.get_backlog(resource).charge_bytes < budgets.get_budget_bytes(resource)
+    })
 }
 
-/// Time counts only while the volume is available, because a replacement needs a source. An
-/// outage of the whole cluster, or of the manager's own network, therefore replaces nothing.
-pub(super) fn age_rebuilds(cluster: &mut Cluster) {
-    let failing = cluster.repair.rebuilds.iter().filter(|&(&(id, disk), rebuild)| {
-        let volume = &cluster.volumes[&id];
-        let is_stalled = rebuild.is_admitted
-            && cluster.term.get_sweep_time() - rebuild.active_at >= SWEEP_INTERVAL
-            && !volume.is_rebuilding(disk);
-        (is_stalled
-            || !cluster.disks[&disk].is_reachable()
-            || cluster.repair.lacks_rebuild_space(
-                &cluster.term,
-                &cluster.disks,
-                &cluster.volumes,
-                id,
-                disk,
-            ))
-            && volume.is_available()
-            && !has_exceeded_grace_period(cluster, id, disk)
-    });
-    for key @ (id, disk) in Vec::from_iter(failing.map(|(key, _)| *key)) {
-        // A full disk does not recover by waiting, and the volume's writes may be failing.
-        let skipped_duration = (cluster.repair.lacks_rebuild_space(
-            &cluster.term,
-            &cluster.disks,
-            &cluster.volumes,
-            id,
-            disk,
-        ) || is_disk_full(&cluster.term, &cluster.disks, disk))
-        .then(|| cluster.term.get_replacement_grace());
-        cluster.repair.rebuilds.get_mut(&key).expect("a failing rebuild exists").failed_duration +=
-            SWEEP_INTERVAL + skipped_duration.unwrap_or_default();
-        if has_exceeded_grace_period(cluster, id, disk) {
-            cluster.repair.queue_repair(&cluster.volumes, id);
-        }
-    }
-}
-
-pub(super) fn admit_rebuilds(cluster: &mut Cluster, now: Instant) {
-    let mut ending = std::mem::take(&mut cluster.repair.ending_rebuilds);
-    ending.retain(|&(id, disk), counter| {
-        can_rebuild(cluster, id, disk) && {
-            let volume = &cluster.volumes[&id];
-            volume.is_rebuilding(disk)
-                || !cluster.nodes[&volume.record.controller].has_applied(*counter)
-        }
-    });
-    cluster.repair.ending_rebuilds = ending;
-
-    let mut selected = select_rebuilds(cluster, now);
-    while withdraw_admissions(cluster, &selected) {
-        selected = select_rebuilds(cluster, now);
-    }
-    for (key, active_at) in selected {
-        cluster.repair.ending_rebuilds.remove(&key);
-        let rebuild = cluster.repair.rebuilds.get_mut(&key).expect("a selected rebuild exists");
-        (rebuild.active_at, rebuild.was_admitted) = (active_at, true);
-        if !std::mem::replace(&mut rebuild.is_admitted, true) {
-            volumes::clear_queued_flag(cluster, key.0, key.1);
-            volumes::notify_controller(cluster, key.0);
-        }
-    }
-}
-
-/// Returns whether any admitted rebuild was not in `selected`.
-fn withdraw_admissions(
-    cluster: &mut Cluster,
-    selected: &BTreeMap<(VolumeId, DiskId), Instant>,
-) -> bool {
-    let mut withdrawn = Vec::new();
-    for (key, rebuild) in &mut cluster.repair.rebuilds {
-        if !selected.contains_key(key) && std::mem::take(&mut rebuild.is_admitted) {
-            withdrawn.push(*key);
-        }
-    }
-    for &(id, disk) in &withdrawn {
-        volumes::notify_controller(cluster, id);
-        if can_rebuild(cluster, id, disk) {
-            cluster
-                .repair
-                .ending_rebuilds
-                .insert((id, disk), cluster.volumes[&id].assignments_counter);
-        }
-    }
-    !withdrawn.is_empty()
-}
-
-fn can_rebuild(cluster: &Cluster, id: VolumeId, disk: DiskId) -> bool {
-    cluster.disks.get(&disk).is_some_and(Disk::is_usable)
-        && cluster.volumes.get(&id).is_some_and(|volume| {
-            volume.is_available() && !list_surplus_replicas(cluster, &volume.record).contains(&disk)
-        })
-        && !cluster.recovery.is_recovering(id)
-        && !cluster.repair.lacks_rebuild_space(
-            &cluster.term,
-            &cluster.disks,
-            &cluster.volumes,
-            id,
-            disk,
-        )
-}
-
-/// The rebuilds that may run, each with its new `active_at`. Those that are under way
-/// continue, and the remaining capacity goes to the volumes with the fewest copies.
-fn select_rebuilds(cluster: &Cluster, now: Instant) -> BTreeMap<(VolumeId, DiskId), Instant> {
-    let mut candidates = Vec::new();
-    for (&(id, disk), rebuild) in &cluster.repair.rebuilds {
-        let volume = &cluster.volumes[&id];
-        let is_running = volume.is_rebuilding(disk);
-        let is_ending = !is_running && cluster.repair.ending_rebuilds.contains_key(&(id, disk));
-        if is_ending || !can_rebuild(cluster, id, disk) {
-            continue;
-        }
-        let active_at = if is_running { now } else { rebuild.active_at };
-        let is_starting = rebuild.is_admitted && now - active_at < START_TIMEOUT;
-        let is_waiting = !is_running && !is_starting;
-        let priority = (
-            rebuild.was_admitted,
-            volumes::count_copies(&cluster.disks, &cluster.placement, &volume.record),
-        );
-        candidates.push((is_waiting, priority, active_at, id, disk));
-    }
-    candidates.sort_unstable();
-
-    let limit = cluster.term.get_policy().max_rebuilds_per_node;
-    let get_node_name = |disk: &DiskId| cluster.disks[disk].record.node.as_str();
-    let list_sources = |id: &VolumeId| -> Vec<&str> {
-        cluster.volumes[id].record.membership.healthy_set.iter().map(get_node_name).collect()
-    };
-    let mut load = RebuildLoad::default();
-    for (id, disk) in cluster.repair.ending_rebuilds.keys() {
-        load.add_rebuild(get_node_name(disk), &list_sources(id));
-    }
-    let mut selected = BTreeMap::new();
-    for (is_waiting, _, active_at, id, disk) in candidates {
-        let (target, sources) = (get_node_name(&disk), list_sources(&id));
-        if !is_waiting || load.has_capacity(target, &sources, limit) {
-            load.add_rebuild(target, &sources);
-            selected.insert((id, disk), if is_waiting { now } else { active_at });
-        }
-    }
-    selected
+/// What rebuilds have yet to move through `disk` and into its host, in units that delay another by seconds.
+pub fn measure_target_backlog(cluster: &Cluster, disk: DiskId) -> u64 {
+    let path = CopyPath::for_target(cluster, disk);
+    let backlogs =
+        path.iter_resources().map(|resource| cluster.repair.budgets.get_backlog(resource));
+    backlogs.map(|backlog| backlog.missing_bytes / MAX_CHARGE_BYTES).sum()
 }

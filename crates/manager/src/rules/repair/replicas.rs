@@ -9,7 +9,8 @@ use std::time::Instant;
 use pipevol_api::{ApiError, EventKind};
 use pipevol_protocol::{DiskId, ReplicaDirective, VolumeId};
 
-use super::rebuilds::has_exceeded_grace_period;
+use super::grace_period::has_exceeded_grace_period;
+use super::rebuilds::add_backlog;
 use super::reservations::reserve_space;
 use crate::rules::cluster::Cluster;
 use crate::rules::placement::{self, Urgency};
@@ -140,6 +141,7 @@ pub fn place_replica(
     );
     volumes::add_replica(cluster, now, id, disk);
     reserve_space(cluster, id, disk);
+    add_backlog(cluster, id, disk);
     let node = cluster.disks[&disk].record.node.clone();
     let name = &cluster.volumes[&id].record.name;
     let message = format!("placed a replica of volume {name} on node {node} {purpose}");

@@ -10,37 +10,35 @@ use crate::rules::cluster::Cluster;
 use crate::rules::nodes::{Disk, Disks};
 use crate::rules::placement::{self, SpaceLimits};
 use crate::rules::term::Term;
-use crate::rules::volumes::{Volume, Volumes};
+use crate::rules::volumes::Volume;
+
+/// Whether the disk of a new replica has filled, or its volume has grown, too far for the rebuild to finish.
+pub fn lacks_rebuild_space(cluster: &Cluster, id: VolumeId, disk: DiskId) -> bool {
+    cluster.disks[&disk].report.as_ref().is_some_and(|report| {
+        let full_bytes = SpaceLimits::new(cluster.term.get_policy(), Some(report)).full_bytes;
+        let used_bytes = match report.volumes.contains(&id) {
+            true => cluster.repair.rebuilds.get(&(id, disk)).and_then(|rebuild| rebuild.used_bytes),
+            false => Some(0),
+        };
+        let data_bytes = cluster.volumes[&id].data_bytes;
+        let missing_bytes = used_bytes.map_or(0, |bytes| data_bytes.saturating_sub(bytes));
+        report.available_bytes.saturating_sub(full_bytes) < missing_bytes
+    })
+}
 
 impl Repair {
-    /// Whether the disk of a new replica has filled, or its volume has grown, too far for the rebuild to finish.
-    pub fn lacks_rebuild_space(
-        &self,
-        term: &Term,
-        disks: &Disks,
-        volumes: &Volumes,
-        id: VolumeId,
-        disk: DiskId,
-    ) -> bool {
-        disks[&disk].report.as_ref().is_some_and(|report| {
-            let full_bytes = SpaceLimits::new(term.get_policy(), Some(report)).full_bytes;
-            let copied_bytes = match report.volumes.contains(&id) {
-                true => self.rebuilds.get(&(id, disk)).and_then(|rebuild| rebuild.copied_bytes),
-                false => Some(0),
-            };
-            let data_bytes = volumes[&id].data_bytes;
-            let missing_bytes = copied_bytes.map_or(0, |bytes| data_bytes.saturating_sub(bytes));
-            report.available_bytes.saturating_sub(full_bytes) < missing_bytes
-        })
+    /// What the rebuild on `disk` had yet to copy at the latest sweep.
+    pub(super) fn get_missing_bytes(&self, id: VolumeId, disk: DiskId) -> u64 {
+        self.reservations.get(&disk).and_then(|bytes| bytes.get(&id)).copied().unwrap_or(0)
     }
 
     /// What a rebuild on `disk` has yet to copy. A returning replica counts as complete until it reports its usage.
     fn estimate_missing_bytes(&self, volume: &Volume, disk: &Disk) -> u64 {
         let (id, status) = (volume.record.id, volume.get_replica_status(disk.record.id));
-        let reservations = self.reservations.get(&disk.record.id);
         match status.map_or(0, |status| status.statistics.used_bytes) {
-            0 if disk.reports_store(id) => {
-                reservations.and_then(|bytes| bytes.get(&id)).copied().unwrap_or(0)
+            // A disk that is down reports no store, and has lost none by that.
+            0 if disk.reports_store(id) || !disk.is_reachable() => {
+                self.get_missing_bytes(id, disk.record.id)
             }
             used_bytes => volume.data_bytes.saturating_sub(used_bytes),
         }
@@ -52,7 +50,7 @@ pub(super) fn reserve_space(cluster: &mut Cluster, id: VolumeId, disk: DiskId) {
     let data_bytes = cluster.volumes[&id].data_bytes;
     cluster.repair.reservations.entry(disk).or_default().insert(id, data_bytes);
     if let Some(rebuild) = cluster.repair.rebuilds.get_mut(&(id, disk)) {
-        rebuild.copied_bytes = (!cluster.disks[&disk].reports_store(id)).then_some(0);
+        rebuild.used_bytes = (!cluster.disks[&disk].reports_store(id)).then_some(0);
     }
     placement::rank_disk(cluster, disk);
 }
@@ -62,7 +60,7 @@ pub fn update_reservations(cluster: &mut Cluster) {
     for ((id, disk), rebuild) in &mut cluster.repair.rebuilds {
         let status = cluster.volumes[id].get_replica_status(*disk);
         let used_bytes = status.map_or(0, |status| status.statistics.used_bytes);
-        rebuild.copied_bytes = rebuild.copied_bytes.map(|bytes| bytes.max(used_bytes));
+        rebuild.used_bytes = rebuild.used_bytes.map(|bytes| bytes.max(used_bytes));
     }
     for (id, disk) in cluster.repair.rebuilds.keys() {
         let missing_bytes =

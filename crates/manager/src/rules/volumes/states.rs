@@ -7,6 +7,7 @@ use super::outages::advise_on_outage;
 use super::volume::Volume;
 use crate::rules::cluster::Cluster;
 use crate::rules::nodes::{self, Disks};
+use crate::rules::repair;
 
 /// Both the controller and the record must say so, because each can be ahead of the other.
 fn is_healthy(cluster: &Cluster, volume: &Volume) -> bool {
@@ -113,13 +114,7 @@ pub fn explain_volume_state(cluster: &Cluster, volume: &Volume) -> String {
             reasons.push(refusal.into());
         } else if !disk.is_reachable() && !disk.record.is_lost {
             reasons.push(format!("node {node} is down or lacks its disk, so check that node"));
-        } else if cluster.repair.lacks_rebuild_space(
-            &cluster.term,
-            &cluster.disks,
-            &cluster.volumes,
-            record.id,
-            id,
-        ) {
+        } else if repair::lacks_rebuild_space(cluster, record.id, id) {
             reasons.push(format!(
                 "the rebuild on node {node} waits for free space at {:?}",
                 disk.record.path

@@ -168,6 +168,12 @@ impl Fleet {
             spec.replicas.iter().filter(is_usable).map(|replica| (replica.disk, replica.directive)),
         );
         node.rebuilds.retain(|(id, disk), _| *id != spec.id || usable.contains_key(disk));
+        let is_stopped = |replica: &&ReplicaSpec| {
+            replica.is_rebuild_paused || replica.directive == ReplicaDirective::Retiring
+        };
+        for replica in spec.replicas.iter().filter(is_stopped) {
+            node.rebuilds.remove(&(spec.id, replica.disk));
+        }
         if !membership.healthy_set.iter().any(|disk| usable.contains_key(disk)) {
             return membership;
         }
@@ -191,8 +197,11 @@ impl Fleet {
                     node.rebuilds.entry(key).or_insert(self.step_count + REBUILD_STEP_COUNT);
                 }
             }
-            if node.rebuilds.get(&key).is_some_and(|end| *end <= self.step_count) {
+            if node.rebuilds.get(&key).is_some_and(|end| *end <= self.step_count)
+                && self.has_copied_all_data(key)
+            {
                 node.rebuilds.remove(&key);
+                self.copied_bytes.remove(&key);
                 members.push(disk);
             }
         }
@@ -260,6 +269,7 @@ impl Fleet {
             };
             let is_erasable = volume.spec.replicas.iter().any(is_retiring);
             let data_bytes = self.data_bytes.get(&volume.spec.id).filter(|_| is_healthy(&disk));
+            let copied_bytes = self.copied_bytes.get(&(volume.spec.id, disk)).copied().unwrap_or(0);
             ReplicaStatus {
                 disk,
                 state,
@@ -267,7 +277,9 @@ impl Fleet {
                 is_erasable,
                 is_removable: is_erasable,
                 statistics: ReplicaStatistics {
-                    used_bytes: data_bytes.copied().unwrap_or(0),
+                    used_bytes: data_bytes.copied().unwrap_or(copied_bytes),
+                    copied_bytes,
+                    rebuild_progress_bytes: copied_bytes,
                     shared_bytes: self
                         .shared_bytes
                         .get(&(volume.spec.id, disk))

@@ -1,5 +1,6 @@
 //! The rules on virtual time, with nodes that follow their assignments and hold no data.
 
+mod copy_model;
 mod fake_nodes;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -9,6 +10,8 @@ use std::time::{Duration, Instant};
 use pipevol_api::*;
 use pipevol_manager::rules::{Operation, *};
 use pipevol_protocol::*;
+
+pub use self::copy_model::CopyRates;
 
 const STEP_DURATION: Duration = Duration::from_millis(250);
 const STEPS_PER_HEARTBEAT: u64 = 4;
@@ -51,6 +54,10 @@ pub struct Fleet {
     pub data_bytes: BTreeMap<VolumeId, u64>,
     /// The part of that which each store shares with others.
     pub shared_bytes: BTreeMap<(VolumeId, DiskId), u64>,
+    /// Without them, each rebuild takes a fixed time.
+    pub copy_rates: Option<CopyRates>,
+    /// What each unfinished rebuild has copied at those rates.
+    pub copied_bytes: BTreeMap<(VolumeId, DiskId), u64>,
     /// The fence that the stores of each disk report.
     pub fences: BTreeMap<DiskId, Epoch>,
     /// What each store holds.
@@ -97,6 +104,8 @@ impl Fleet {
             are_reverts_refused: false,
             data_bytes: BTreeMap::new(),
             shared_bytes: BTreeMap::new(),
+            copy_rates: None,
+            copied_bytes: BTreeMap::new(),
             fences: BTreeMap::new(),
             record_copies: BTreeMap::new(),
         };
@@ -200,11 +209,16 @@ impl Fleet {
         while let Some(name) = self.manager.poll_changed_node() {
             self.deliver_assignments(&name);
         }
-        let finishing = self
-            .nodes
-            .iter()
-            .filter(|(_, node)| node.rebuilds.values().any(|end| *end <= self.step_count));
-        self.active_controllers.extend(finishing.map(|(name, _)| name.clone()));
+        if self.step_count.is_multiple_of(STEPS_PER_HEARTBEAT) {
+            self.advance_copies();
+        }
+        let finishing = self.nodes.iter().filter(|(_, node)| {
+            node.rebuilds
+                .iter()
+                .any(|(key, end)| *end <= self.step_count && self.has_copied_all_data(*key))
+        });
+        let finishing = Vec::from_iter(finishing.map(|(name, _)| name.clone()));
+        self.active_controllers.extend(finishing);
         for name in std::mem::take(&mut self.active_controllers) {
             self.run_controller(&name);
         }
