@@ -47,6 +47,7 @@ struct Shared {
     registration: Registration,
     outbox: Mutex<Outbox>,
     outbox_changed: Notify,
+    report_awaited: Notify,
     assignments: watch::Sender<Option<Arc<Assignments>>>,
     is_registered: AtomicBool,
     commit_permits: Semaphore,
@@ -139,6 +140,11 @@ impl NodeAgent {
         self.shared.outbox_changed.notify_one();
     }
 
+    /// Sends the report without [`MIN_HEARTBEAT_INTERVAL`], because clients' writes wait for it.
+    pub fn send_report_now(&self) {
+        self.shared.report_awaited.notify_one();
+    }
+
     /// Changes the report that the next heartbeat carries. This suits counters and free space.
     pub fn update_report_lazily(&self, update: impl FnOnce(&mut NodeReport)) {
         update(&mut self.shared.lock_outbox().report);
@@ -218,6 +224,7 @@ impl Shared {
             registration,
             outbox: Mutex::new(Outbox { report, ..Outbox::default() }),
             outbox_changed: Notify::new(),
+            report_awaited: Notify::new(),
             assignments: watch::Sender::new(None),
             is_registered: AtomicBool::new(false),
             commit_permits: Semaphore::new(MAX_CONCURRENT_COMMITS),
@@ -337,8 +344,14 @@ impl Shared {
             }
             self.discard_events(heartbeat.first_event_index + heartbeat.events.len() as u64);
 
-            sleep(MIN_HEARTBEAT_INTERVAL).await;
-            let _ = timeout(HEARTBEAT_INTERVAL, self.outbox_changed.notified()).await;
+            let wait_for_change = async {
+                sleep(MIN_HEARTBEAT_INTERVAL).await;
+                let _ = timeout(HEARTBEAT_INTERVAL, self.outbox_changed.notified()).await;
+            };
+            tokio::select! {
+                () = wait_for_change => {}
+                () = self.report_awaited.notified() => {}
+            }
         }
     }
 

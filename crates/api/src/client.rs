@@ -135,6 +135,14 @@ impl Client {
         self.send_json(Method::POST, &format_volume_path(volume, "/snapshots")?, &request).await
     }
 
+    /// Returns the snapshots in the order of the request.
+    pub async fn create_snapshot_group(
+        &self,
+        request: &CreateGroupRequest,
+    ) -> Result<Vec<SnapshotInfo>, ApiError> {
+        self.send_json(Method::POST, "snapshot-groups", request).await
+    }
+
     /// Oldest first.
     pub async fn list_snapshots(&self, volume: &str) -> Result<Vec<SnapshotInfo>, ApiError> {
         self.send_empty(Method::GET, &format_volume_path(volume, "/snapshots")?).await

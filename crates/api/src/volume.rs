@@ -12,6 +12,8 @@ use crate::{IoCounters, IoRates, StageInfo};
 
 pub const DEFAULT_REPLICA_COUNT: u8 = 3;
 pub const DEFAULT_IO_TIMEOUT_MS: u64 = 30_000;
+/// One transaction of the metadata store changes two records of each volume of a snapshot group.
+pub const MAX_GROUP_SIZE: usize = 32;
 
 /// The kind of failure domain that holds at most one replica of a volume.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -109,6 +111,22 @@ pub struct Attachment {
     /// Tells the manager's server whom to issue `tls_credential` to.
     #[serde(skip)]
     pub tls_subject: Option<crate::Subject>,
+}
+
+/// One snapshot of a group.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct GroupMember {
+    pub volume: String,
+    pub snapshot: String,
+}
+
+/// Snapshots of several volumes that match one instant. Either all are created, or none.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct CreateGroupRequest {
+    /// At most 32, each of another volume.
+    pub members: Vec<GroupMember>,
 }
 
 /// Names a new snapshot or clone.

@@ -220,6 +220,13 @@ impl Checker {
         }
     }
 
+    /// Records that `members` match one instant. Call it after [`Checker::end_snapshot`] for each.
+    pub fn record_snapshot_group(&mut self, members: &[(VolumeId, SnapshotId)]) {
+        for member in members {
+            self.snapshots.entry(*member).and_modify(|snapshot| snapshot.group = members.into());
+        }
+    }
+
     /// Call before the deletion is requested. Outstanding reads of the snapshot are then checked
     /// only for whole blocks.
     pub fn delete_snapshot(&mut self, volume: VolumeId, snapshot: SnapshotId) {
@@ -315,8 +322,16 @@ impl Checker {
         observation: &Observation,
     ) -> Result<(), ReadAnomaly> {
         let View::Snapshot(id) = invocation.view else { return Ok(()) };
-        let snapshot = self.snapshots.get_mut(&(invocation.volume, id));
-        snapshot.map_or(Ok(()), |snapshot| snapshot.check_block(block, observation))
+        let Some(snapshot) = self.snapshots.get_mut(&(invocation.volume, id)) else {
+            return Ok(());
+        };
+        snapshot.check_block(block, observation)?;
+        if let Some(bounds) = snapshot.get_cut_bounds() {
+            for member in snapshot.group.clone() {
+                self.snapshots.entry(member).and_modify(|other| other.restrict_cut(bounds));
+            }
+        }
+        Ok(())
     }
 
     fn check_extents(

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use pipevol_protocol::{SnapshotId, VolumeId};
+
 use crate::block::Block;
 use crate::content::Observation;
 use crate::register::{ReadBounds, Register, Version};
@@ -15,7 +17,11 @@ struct Candidates {
     has_been_read: bool,
 }
 
+type CutBounds = [(Time, u64); 2];
+
 pub(crate) struct Snapshot {
+    /// The snapshots of other volumes that match the same instant.
+    pub group: Vec<(VolumeId, SnapshotId)>,
     /// An absent block is zero.
     blocks: BTreeMap<u64, Block<Candidates>>,
     /// Bounds on the instant of the cut, each with the index of the block that proves it.
@@ -33,11 +39,23 @@ impl Snapshot {
         };
         let blocks = volume.blocks.iter();
         Self {
+            group: Vec::new(),
             blocks: blocks.map(|(index, block)| (*index, block.map(list_candidates))).collect(),
             earliest_cut: (0, 0),
             latest_cut: (NEVER, 0),
             allows_rollback: bounds.allows_rollback,
         }
+    }
+
+    /// The bounds on the instant of the cut, unless it may have several.
+    pub fn get_cut_bounds(&self) -> Option<CutBounds> {
+        (!self.allows_rollback).then_some([self.earliest_cut, self.latest_cut])
+    }
+
+    /// Applies the bounds of another snapshot of the same instant.
+    pub fn restrict_cut(&mut self, [earliest_cut, latest_cut]: CutBounds) {
+        self.earliest_cut = self.earliest_cut.max(earliest_cut);
+        self.latest_cut = self.latest_cut.min(latest_cut);
     }
 
     /// The content of a volume that starts from this snapshot.

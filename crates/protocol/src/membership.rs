@@ -57,6 +57,9 @@ pub struct Membership {
     /// It equals `failed_intent` if that was a clone during which the last member kept failing with I/O errors.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub io_error_intent: Option<IntentId>,
+    /// The latest intent whose cut was held from its sequencing until its [`crate::GroupStep::Release`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub group_intent: Option<IntentId>,
     pub salvage_count: u64,
     /// An acknowledged write may be lost, so each export of the head with a lower id fails every request.
     /// So does each export that follows one of those without a detach.

@@ -45,6 +45,8 @@ pub struct VolumeStatus {
     pub snapshots: Vec<SnapshotId>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub retention: Option<Retention>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub group_progress: Option<crate::GroupProgress>,
 }
 
 /// Replicas that are not erased or overwritten, because the members may need their data.

@@ -44,6 +44,9 @@ pub struct VolumeSpec {
     pub replicas: Vec<ReplicaSpec>,
     /// The oldest intent that is not complete.
     pub intent: Option<Intent>,
+    /// Present while `intent` creates a snapshot of a running group. From feature level 6 on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub group_step: Option<crate::GroupStep>,
     /// `intent` is the clone of a volume that has been deleted since, so its contents do not matter.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_clone_deleted: bool,

@@ -3,7 +3,10 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
-use pipevol_api::{ApiError, AttachRequest, CreateVolumeRequest, ErrorCode, RecoverRequest};
+use pipevol_api::{
+    ApiError, AttachRequest, CreateGroupRequest, CreateVolumeRequest, ErrorCode, GroupMember,
+    RecoverRequest,
+};
 use pipevol_checker::OperationId;
 use pipevol_manager::rules::{
     Command, DiskAction, Manager, NodeAction, Operation, SnapshotAction, VolumeAction,
@@ -25,6 +28,8 @@ pub enum AdminRequest {
     Volume(VolumeId, VolumeAction),
     /// Names the snapshot.
     Snapshot(VolumeId, String, SnapshotAction),
+    /// Creates one snapshot of this name for each volume, at one instant.
+    SnapshotGroup(Vec<VolumeId>, String),
     Node(NodeId, NodeAction),
     /// Confirms the use of a disk that the metadata lacks.
     AddDisk(NodeId),
@@ -99,6 +104,13 @@ impl AdminRequest {
             Self::Snapshot(volume, snapshot, action) => {
                 Operation::Snapshot { volume: get_volume_name(volume), snapshot, action }
             }
+            Self::SnapshotGroup(volumes, snapshot) => {
+                let members = volumes.into_iter().map(|volume| GroupMember {
+                    volume: get_volume_name(volume),
+                    snapshot: snapshot.clone(),
+                });
+                Operation::CreateSnapshotGroup(CreateGroupRequest { members: members.collect() })
+            }
             Self::AddDisk(node) => Operation::Disk {
                 node: node.to_string(),
                 path: "data".into(),
@@ -116,11 +128,11 @@ impl AdminRequest {
     }
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 struct Attempt {
     /// Unique among equal requests, so the request id derives from it.
     started_at: Time,
-    snapshot_creation: Option<OperationId>,
+    snapshot_creations: Vec<(VolumeId, OperationId)>,
 }
 
 #[derive(Default)]
@@ -163,7 +175,7 @@ impl AdminClient {
             attach.single_connection |= cluster.has_remote_clients();
         }
         let request = &*request;
-        let attempt = *self.attempt.get_or_insert_with(|| begin_request(cluster, request));
+        let attempt = self.attempt.get_or_insert_with(|| begin_request(cluster, request)).clone();
         let id = attempt.started_at.as_nanos() as u64;
         self.next_poll_at =
             now + ((now - attempt.started_at) / 2).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL);
@@ -206,14 +218,19 @@ impl AdminClient {
                 report,
             )?;
         }
-        if let (AdminRequest::Snapshot(volume, name, _), Some(creation)) =
-            (request, attempt.snapshot_creation)
+        if let AdminRequest::Snapshot(_, name, SnapshotAction::Create)
+        | AdminRequest::SnapshotGroup(_, name) = request
         {
-            // A snapshot has the id of the intent that created it.
-            let id = SnapshotId(cluster.get_membership(*volume).completed_intent.0);
-            let snapshot = result.is_ok().then_some(id);
-            cluster.get_checkers().history.model.end_snapshot(*volume, creation, snapshot);
-            inventory.entry(*volume).or_default().extend(snapshot.map(|id| (name.clone(), id)));
+            let mut members = Vec::new();
+            for (volume, creation) in attempt.snapshot_creations {
+                // A snapshot has the id of the intent that created it.
+                let id = SnapshotId(cluster.get_membership(volume).completed_intent.0);
+                let snapshot = result.is_ok().then_some(id);
+                cluster.get_checkers().history.model.end_snapshot(volume, creation, snapshot);
+                inventory.entry(volume).or_default().extend(snapshot.map(|id| (name.clone(), id)));
+                members.extend(snapshot.map(|id| (volume, id)));
+            }
+            cluster.get_checkers().history.model.record_snapshot_group(&members);
         } else if result.is_ok() {
             record_success(cluster, inventory, request);
         }
@@ -225,7 +242,7 @@ impl AdminClient {
 
 fn begin_request(cluster: &mut Cluster, request: &AdminRequest) -> Attempt {
     tracing::trace!("admin: {request:?} starts");
-    let mut attempt = Attempt { started_at: cluster.get_time(), snapshot_creation: None };
+    let mut attempt = Attempt { started_at: cluster.get_time(), snapshot_creations: Vec::new() };
     let checkers = cluster.get_checkers();
     match *request {
         AdminRequest::CreateVolume(id, config) => checkers.register_volume(id, config.shard_count),
@@ -233,7 +250,13 @@ fn begin_request(cluster: &mut Cluster, request: &AdminRequest) -> Attempt {
             checkers.losses.record_salvage(volume)
         }
         AdminRequest::Snapshot(volume, _, SnapshotAction::Create) => {
-            attempt.snapshot_creation = Some(checkers.history.model.begin_snapshot(volume));
+            attempt
+                .snapshot_creations
+                .push((volume, checkers.history.model.begin_snapshot(volume)));
+        }
+        AdminRequest::SnapshotGroup(ref volumes, _) => {
+            let begin_snapshot = |&volume| (volume, checkers.history.model.begin_snapshot(volume));
+            attempt.snapshot_creations.extend(volumes.iter().map(begin_snapshot));
         }
         AdminRequest::Snapshot(source, _, SnapshotAction::Clone { id, .. }) => {
             cluster.register_clone(source, id)

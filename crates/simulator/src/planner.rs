@@ -132,6 +132,12 @@ impl CommandPlanner {
                 let node = *self.drained_node.insert(self.random.choose_value(&nodes));
                 AdminRequest::Node(node, NodeAction::Drain)
             })],
+            (CommandKind::CreateSnapshot, _)
+                if simulation.inventory.len() > 1 && !self.command_count.is_multiple_of(4) =>
+            {
+                let name = format!("snapshot-{}", self.command_count);
+                vec![AdminRequest::SnapshotGroup(simulation.list_volumes(), name)]
+            }
             (CommandKind::CreateSnapshot, _) | (_, None) => {
                 vec![for_snapshot(
                     &format!("snapshot-{}", self.command_count),

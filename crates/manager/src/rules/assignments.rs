@@ -1,18 +1,20 @@
 //! What a node is told to do.
 
 use pipevol_api::{ApiError, Assignments, AssignmentsVersion, NodeIdentity, VolumeAssignment};
-use pipevol_protocol::{ReplicaSpec, View, VolumeSpec};
+use pipevol_protocol::{GroupStep, ReplicaSpec, View, VolumeSpec};
 
 use super::backups::Backups;
 use super::cluster::Cluster;
 use super::queries::Queries;
 use super::records::VolumeRecord;
+use super::snapshot_groups::SnapshotGroups;
 use super::{repair, tombstones};
 
 pub fn get_assignments(
     cluster: &Cluster,
     queries: &Queries,
     backups: &Backups,
+    snapshot_groups: &SnapshotGroups,
     identity: &NodeIdentity,
     known_version: AssignmentsVersion,
 ) -> Result<Option<Assignments>, ApiError> {
@@ -32,7 +34,7 @@ pub fn get_assignments(
         .filter(|record| record.clone_source.is_none() && !cluster.is_record_suspect(record.id))
         .map(|record| VolumeAssignment {
             name: record.name.clone(),
-            spec: build_spec(cluster, record),
+            spec: build_spec(cluster, record, snapshot_groups.find_step(record)),
             membership: record.membership.clone(),
             limits: record.limits,
             exports: record.exports.iter().map(|export| export.spec.clone()).collect(),
@@ -63,7 +65,11 @@ pub fn get_assignments(
     }))
 }
 
-fn build_spec(cluster: &Cluster, record: &VolumeRecord) -> VolumeSpec {
+fn build_spec(
+    cluster: &Cluster,
+    record: &VolumeRecord,
+    group_step: Option<GroupStep>,
+) -> VolumeSpec {
     let replicas = record.iter_disks().map(|disk| {
         let node = &cluster.get_disk_node(disk).record;
         let directive = repair::get_directive(cluster, record, disk);
@@ -92,6 +98,7 @@ fn build_spec(cluster: &Cluster, record: &VolumeRecord) -> VolumeSpec {
             .get_description(cluster.term.get_record_key())
             .clone(),
         intent: record.intents.front().copied(),
+        group_step,
         is_clone_deleted: record.intents.front().is_some_and(|intent| {
             intent.action.get_clone().is_some_and(|id| !cluster.volumes.contains_key(&id))
         }),

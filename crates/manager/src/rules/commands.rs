@@ -5,9 +5,10 @@ use std::path::PathBuf;
 use std::time::Instant;
 
 use pipevol_api::{
-    AcceptLossRequest, ApiError, AttachRequest, Attachment, CreateVolumeRequest, DiskInfo,
-    DrainProgress, ErrorCode, Event, EventKind, FaultSettings, MaintenanceRequest, NodeInfo,
-    REQUEST_ID_HEADER, RecoverRequest, RecoveryPlan, SnapshotInfo, UpdateVolumeRequest, VolumeInfo,
+    AcceptLossRequest, ApiError, AttachRequest, Attachment, CreateGroupRequest,
+    CreateVolumeRequest, DiskInfo, DrainProgress, ErrorCode, Event, EventKind, FaultSettings,
+    MaintenanceRequest, NodeInfo, REQUEST_ID_HEADER, RecoverRequest, RecoveryPlan, SnapshotInfo,
+    UpdateVolumeRequest, VolumeInfo,
 };
 use pipevol_protocol::VolumeId;
 use serde::Serialize;
@@ -44,6 +45,7 @@ pub enum Operation {
         snapshot: String,
         action: SnapshotAction,
     },
+    CreateSnapshotGroup(CreateGroupRequest),
     Node {
         node: String,
         action: NodeAction,
@@ -112,6 +114,7 @@ pub enum Outcome {
     Volume(Box<VolumeInfo>),
     Attachment(Attachment),
     Snapshot(SnapshotInfo),
+    Snapshots(Vec<SnapshotInfo>),
     Node(NodeInfo),
     Disk(DiskInfo),
     Drain(DrainProgress),
@@ -131,6 +134,11 @@ impl fmt::Display for Operation {
             }
             Self::Snapshot { volume, snapshot, action } => {
                 (format!("snapshot {volume}@{snapshot}"), serde_json::json!(action))
+            }
+            Self::CreateSnapshotGroup(request) => {
+                let members = request.members.iter();
+                let names = members.map(|member| format!("{}@{}", member.volume, member.snapshot));
+                (format!("snapshots {}", Vec::from_iter(names).join(" ")), "create".into())
             }
             Self::Node { node, action } => (format!("node {node}"), serde_json::json!(action)),
             Self::Disk { node, path, action } => {
@@ -184,7 +192,7 @@ impl Manager {
             Operation::Node { node, .. } | Operation::Disk { node, .. } => {
                 (None, Some(node.clone()))
             }
-            Operation::RecoverMetadata(_) => (None, None),
+            Operation::CreateSnapshotGroup(_) | Operation::RecoverMetadata(_) => (None, None),
         };
         let event = Event {
             volume,
@@ -215,6 +223,10 @@ impl Manager {
             Operation::Snapshot { volume, snapshot, action } => {
                 volumes::get_snapshot_outcome(&self.cluster, now, volume, snapshot, action)
             }
+            Operation::CreateSnapshotGroup(request) => self
+                .snapshot_groups
+                .get_outcome(&self.cluster, &request.members)
+                .map(Outcome::Snapshots),
             Operation::Node { node, action } => {
                 nodes::get_node_outcome(&self.cluster, now, node, action)
             }
@@ -249,6 +261,9 @@ impl Manager {
                     self.cluster.volumes.find_volume(&self.cluster.recovery, volume)?.record.id;
                 recovery::require_recovered(&self.cluster, now, id, false)?;
                 volumes::execute_snapshot_action(&mut self.cluster, now, id, snapshot, action)
+            }
+            Operation::CreateSnapshotGroup(request) => {
+                self.snapshot_groups.create_group(&mut self.cluster, now, &request.members, None)
             }
             Operation::Node { node, action } => {
                 nodes::execute_node_action(&mut self.cluster, now, node, action)

@@ -20,6 +20,7 @@ use super::migration::migrate_records;
 use super::nodes::{self, SessionId};
 use super::queries::Queries;
 use super::records::{DecodeError, Record, Records, decode_records};
+use super::snapshot_groups::SnapshotGroups;
 use super::term::{ManagerOptions, SWEEP_INTERVAL};
 use super::write_queue::WriteBatch;
 use super::{
@@ -41,6 +42,7 @@ pub struct Manager {
     pub(super) cluster: Cluster,
     queries: Queries,
     pub(super) backups: Backups,
+    pub(super) snapshot_groups: SnapshotGroups,
 }
 
 impl Manager {
@@ -54,6 +56,7 @@ impl Manager {
             cluster: Cluster::new(options, now),
             queries: Queries::default(),
             backups: Backups::default(),
+            snapshot_groups: SnapshotGroups::default(),
         };
         let records = migrate_records(records, &mut manager.cluster.write_queue)?;
         for record in decode_records(&records)? {
@@ -89,7 +92,10 @@ impl Manager {
                 cluster.disks.insert_record(&mut cluster.nodes, record);
                 placement::rank_disk(cluster, id);
             }
-            Record::Volume(record) => volumes::insert_volume(cluster, now, *record),
+            Record::Volume(record) => {
+                self.snapshot_groups.load_volume(&record);
+                volumes::insert_volume(cluster, now, *record)
+            }
             Record::Recovery(record) => cluster.recovery.load_record(record),
             Record::Tombstone(record) => cluster.tombstones.load_record(record),
             Record::FeatureLevel(record) => cluster.feature_gate.load_record(record),
@@ -133,6 +139,7 @@ impl Manager {
             repair::relieve_filling_disks(&mut self.cluster, now);
             repair::rebalance_replicas(&mut self.cluster, now);
             self.backups.sweep_jobs(&mut self.cluster, now);
+            self.snapshot_groups.sweep_groups(&mut self.cluster, now);
         }
     }
 
@@ -164,6 +171,7 @@ impl Manager {
             &self.cluster,
             &self.queries,
             &self.backups,
+            &self.snapshot_groups,
             identity,
             known_version,
         )
@@ -289,6 +297,7 @@ impl Manager {
         let job_reports =
             heartbeat.report.as_mut().map(|report| std::mem::take(&mut report.backup_jobs));
         nodes::handle_heartbeat(&mut self.cluster, now, identity, heartbeat)?;
+        self.snapshot_groups.advance_groups(&mut self.cluster, now);
         self.backups.handle_reports(
             &mut self.cluster,
             now,
@@ -334,7 +343,10 @@ impl Manager {
         identity: &NodeIdentity,
         request: CommitRequest,
     ) -> Result<CommitOutcome, ApiError> {
-        volumes::handle_commit(&mut self.cluster, now, identity, request)
+        let volume = request.volume;
+        let outcome = volumes::handle_commit(&mut self.cluster, now, identity, request)?;
+        self.snapshot_groups.handle_commit(&mut self.cluster, now, volume);
+        Ok(outcome)
     }
 
     /// Whether the running nodes have had time to report what the records lack.

@@ -32,6 +32,7 @@ mod queries;
 mod records;
 mod recovery;
 mod repair;
+mod snapshot_groups;
 mod stages;
 mod stop_check;
 mod term;

@@ -321,7 +321,7 @@ pub(super) struct ExportRecord {
     pub replaced_export: Option<ExportId>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct SnapshotRecord {
     pub id: SnapshotId,
     pub name: String,
@@ -331,6 +331,15 @@ pub(super) struct SnapshotRecord {
     /// The epoch that completed the snapshot. Its id is random. Release 0.5.0 omits it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub creation_epoch: Option<pipevol_protocol::Epoch>,
+    /// Its group is incomplete, so it is not listed, and it is deleted unless that group completes.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_provisional: bool,
+    /// It is provisional, and its controller has committed it as the [`Membership::group_intent`].
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_cut_confirmed: bool,
+    /// The schedule that has created it, and that may delete it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub schedule: Option<String>,
 }
 
 impl VolumeRecord {

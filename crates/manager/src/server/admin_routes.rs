@@ -115,6 +115,11 @@ fn add_snapshot_routes(router: &mut DocumentedRouter) {
                 .with_snapshot_action(SnapshotAction::Create)
         },
     );
+    router.add_command::<_, Vec<SnapshotInfo>>(
+        "createSnapshotGroup",
+        "POST /v1/snapshot-groups",
+        |_, request| Operation::CreateSnapshotGroup(request),
+    );
     router.add_read("getSnapshotDiff", &route("GET", "/diff"), |read: Read<DiffQuery>| {
         let names = [&*read.names.volume, &read.names.snapshot];
         read.rules.poll_diff(read.now, names, read.input, read.query_id)

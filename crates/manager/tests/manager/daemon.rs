@@ -176,6 +176,7 @@ fn build_volume_report() -> VolumeReport {
         statistics: Default::default(),
     };
     let status = VolumeStatus {
+        group_progress: None,
         lacks_only_space: false,
         has_fenced_member: false,
         unrecorded_stamp: None,

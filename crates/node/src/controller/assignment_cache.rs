@@ -175,6 +175,7 @@ fn strip_replication_state(volume: &VolumeAssignment) -> VolumeAssignment {
         spec: VolumeSpec {
             replicas: Vec::new(),
             intent: None,
+            group_step: None,
             salvage_count: 0,
             salvage_candidates: Vec::new(),
             salvaged_export: None,

@@ -194,7 +194,12 @@ impl VolumeTask {
         self.context.agent.update_report_lazily(|node| {
             previous = node.volumes.insert(self.driver.get_assignment().spec.id, report.clone());
         });
-        if previous.as_ref().is_none_or(|previous| is_urgent_change(previous, &report)) {
+        let previous_progress =
+            previous.as_ref().and_then(|previous| previous.status.group_progress);
+        if report.status.group_progress.is_some_and(|progress| Some(progress) != previous_progress)
+        {
+            self.context.agent.send_report_now();
+        } else if previous.as_ref().is_none_or(|previous| is_urgent_change(previous, &report)) {
             self.context.agent.update_report(|_| {});
         }
         let is_busy = previous.is_some_and(|previous| previous.counters != report.counters);

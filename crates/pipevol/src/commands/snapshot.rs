@@ -5,7 +5,7 @@ use std::str::FromStr;
 
 use anyhow::{Context as _, Result};
 use pipevol::units::format_size;
-use pipevol_api::{Client, SnapshotInfo, validate_name};
+use pipevol_api::{Client, CreateGroupRequest, GroupMember, SnapshotInfo, validate_name};
 
 use super::volume::ExportArguments;
 use super::{Context, snapshot_diff};
@@ -19,11 +19,14 @@ Example, to copy a volume while it is in use:
   nbdcopy \"$(pipevol snapshot attach db@nightly)\" db.img
   pipevol snapshot detach db@nightly")]
 pub enum Command {
-    /// Create a crash-consistent snapshot, without copying data
-    #[command(after_help = "Example:\n  pipevol snapshot create db@nightly")]
+    /// Create a crash-consistent snapshot without copying data; those of several volumes match one instant
+    #[command(after_help = "\
+Examples:
+  pipevol snapshot create db@nightly
+  pipevol snapshot create db-data@nightly db-log@nightly")]
     Create {
-        #[arg(value_name = "VOLUME@SNAPSHOT")]
-        name: SnapshotName,
+        #[arg(value_name = "VOLUME@SNAPSHOT", required = true)]
+        names: Vec<SnapshotName>,
     },
     /// List the snapshots of a volume, and the space that deleting each would release
     #[command(after_help = "Example:\n  pipevol snapshot list db")]
@@ -92,7 +95,18 @@ impl fmt::Display for SnapshotName {
 
 pub async fn run(command: Command, client: &Client, context: &Context) -> Result<()> {
     match command {
-        Command::Create { name } => {
+        Command::Create { names } if names.len() > 1 => {
+            let text = Vec::from_iter(names.iter().map(ToString::to_string)).join(", ");
+            let members = names
+                .into_iter()
+                .map(|SnapshotName { volume, snapshot }| GroupMember { volume, snapshot });
+            let request = CreateGroupRequest { members: members.collect() };
+            let creation = client.create_snapshot_group(&request);
+            let snapshots = show_progress(format!("Creating snapshots {text}"), creation).await?;
+            context.print_change(&snapshots, &format!("Created snapshots {text}"))
+        }
+        Command::Create { names } => {
+            let name = &names[0];
             let creation = client.create_snapshot(&name.volume, &name.snapshot);
             let snapshot = show_progress(format!("Creating snapshot {name}"), creation).await?;
             context.print_change(&snapshot, &format!("Created snapshot {name}"))

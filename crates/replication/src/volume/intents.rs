@@ -3,11 +3,12 @@
 use std::time::{Duration, Instant};
 
 use pipevol_protocol::{
-    CatalogChange, Intent, IntentAction, IntentId, MAX_SNAPSHOT_COUNT, ReplicaDirective,
+    CatalogChange, GroupStep, Intent, IntentAction, IntentId, MAX_SNAPSHOT_COUNT, ReplicaDirective,
 };
 
 use super::attempt::Stage;
 use super::clone_guard::CloneVerdict;
+use super::group_cut::GroupCut;
 use super::{Phase, VolumeController};
 use crate::exchange::{Command, ShardStatus};
 
@@ -36,6 +37,7 @@ pub(super) struct RunningIntent {
     pub id: IntentId,
     pub is_clone: bool,
     next_step: NextStep,
+    pub group_cut: GroupCut,
     pub sequenced_count: u16,
     pub durable_count: u16,
 }
@@ -56,12 +58,14 @@ impl VolumeController {
             (None, Some(intent)) if intent.action.get_target().is_some() && may_retire_member => {}
             (None, Some(intent))
                 if intent.id > self.context.committer.membership.completed_intent
-                    && !is_joining =>
+                    && !is_joining
+                    && self.context.spec.group_step != Some(GroupStep::Prepare) =>
             {
                 self.start_intent(now, intent);
             }
+            (Some(intent), _) if intent.group_cut.is_held() => {}
             (Some(intent), _) if intent.durable_count == self.context.spec.shard_count => {
-                let RunningIntent { id, is_clone, .. } = *intent;
+                let RunningIntent { id, is_clone, group_cut, .. } = *intent;
                 match std::mem::replace(&mut intent.next_step, NextStep::Commit) {
                     NextStep::Restart => {
                         self.intent = None;
@@ -77,7 +81,12 @@ impl VolumeController {
                             self.intent = None;
                             return self.advance_intent(now);
                         }
-                        self.propose_change(now, |membership| membership.completed_intent = id);
+                        self.propose_change(now, |membership| {
+                            membership.completed_intent = id;
+                            if group_cut == GroupCut::Confirmed {
+                                membership.group_intent = Some(id);
+                            }
+                        });
                     }
                     NextStep::Commit => {}
                 }
@@ -123,14 +132,19 @@ impl VolumeController {
             None => {
                 let (command, next_step) =
                     plan_first_step(&self.context.shard_statuses, id, action);
+                // No other first step takes the snapshot's cut.
+                let group_step =
+                    self.context.spec.group_step.filter(|_| matches!(next_step, NextStep::Record));
                 self.intent = Some(RunningIntent {
                     id,
                     is_clone,
                     next_step,
+                    group_cut: GroupCut::new(now, group_step),
                     sequenced_count: 0,
                     durable_count: 0,
                 });
                 self.context.broadcast_command(command);
+                self.advance_group_cut(now);
             }
             Some(reason) if self.context.committer.is_idle() => {
                 tracing::warn!(volume = %self.context.spec.id, ?action, reason, "refused an intent");

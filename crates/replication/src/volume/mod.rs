@@ -8,6 +8,7 @@ mod clone_guard;
 mod committer;
 mod context;
 mod erasure_guard;
+mod group_cut;
 mod healthy_set;
 mod intents;
 mod late_removal;
@@ -250,7 +251,7 @@ impl VolumeController {
             }
             (Report::CutSequenced, _, Some(intent)) => {
                 intent.sequenced_count += 1;
-                if intent.sequenced_count == shard_count {
+                if intent.sequenced_count == shard_count && !intent.group_cut.is_held() {
                     self.context.broadcast_command(Command::ReleaseCut);
                 }
             }
@@ -320,6 +321,7 @@ impl VolumeController {
     fn advance(&mut self, now: Instant) {
         self.context.wake_time = None;
         self.configure_shards();
+        self.advance_group_cut(now);
         match self.phase {
             Phase::TakingOver(ref mut takeover) => {
                 if takeover.advance(now, &mut self.context) {

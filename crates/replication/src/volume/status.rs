@@ -48,6 +48,7 @@ impl VolumeController {
             unrecorded_stamp: self.context.find_unrecorded_stamp(),
             replicas: replicas.collect(),
             snapshots: BTreeSet::from_iter(snapshots.copied()).into_iter().collect(),
+            group_progress: self.get_group_progress(),
             retention: self
                 .get_lost_write_retention()
                 .or_else(|| self.erasure_guard.get_retention(&self.context)),

@@ -5,7 +5,8 @@ use std::time::{Duration, Instant};
 
 use pipevol_api::{ExportReport, ExportSpec, ExportState, VolumeAssignment, VolumeReport};
 use pipevol_protocol::{
-    CommitRequest, ExportId, OwnerId, ShardIndex, ShardKey, VolumeEvent, VolumeEventKind, VolumeId,
+    CommitRequest, ExportId, GroupProgress, OwnerId, ShardIndex, ShardKey, VolumeEvent,
+    VolumeEventKind, VolumeId,
 };
 use pipevol_replication::{ClientId, CopyBudget, HostEvidence};
 use pipevol_supervision::{DriverAction, VolumeDriver};
@@ -36,6 +37,7 @@ pub(super) struct VolumeTask {
     shards: BTreeMap<ShardIndex, ShardTask>,
     export_ids: Vec<ExportId>,
     pending_commit: Option<PendingCommit>,
+    group_progress: Option<GroupProgress>,
 }
 
 impl VolumeTask {
@@ -74,6 +76,7 @@ impl VolumeTask {
             shards: shards.collect(),
             export_ids: Vec::new(),
             pending_commit: None,
+            group_progress: None,
         };
         task.apply_assignment(context, Some(assignment.clone()));
         task
@@ -206,6 +209,9 @@ impl VolumeTask {
                 }
             }
         }
+        let progress =
+            self.driver.get_controller().and_then(|controller| controller.get_group_progress());
+        self.has_urgent_report |= std::mem::replace(&mut self.group_progress, progress) != progress;
         let commit_deadline = self.pending_commit.as_ref().map(|commit| commit.deadline);
         context.environment.set_timer(self.get_endpoint(), commit_deadline);
         context.environment.set_timer(self.get_endpoint(), self.driver.poll_timeout());

@@ -244,6 +244,13 @@ impl Backups {
             Operation::Snapshot { volume, snapshot, action } => {
                 (volume, matches!(action, SnapshotAction::Delete).then_some(snapshot), false)
             }
+            Operation::CreateSnapshotGroup(request) => {
+                return request.members.iter().try_for_each(|member| {
+                    let (volume, snapshot) = (member.volume.clone(), member.snapshot.clone());
+                    let action = SnapshotAction::Create;
+                    self.check_operation(cluster, &Operation::Snapshot { volume, snapshot, action })
+                });
+            }
             Operation::Volume { volume, action } => {
                 (volume, None, matches!(action, VolumeAction::Delete))
             }

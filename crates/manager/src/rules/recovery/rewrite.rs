@@ -51,6 +51,7 @@ impl Assessment<'_> {
         spare_controller: Option<String>,
     ) -> Option<Rewrite> {
         let mut record = VolumeRecord { is_restoring: false, ..self.description?.clone() };
+        record.adopt_provisional_snapshots();
         if !self.is_controller_node(&record.controller) {
             record.controller = spare_controller?;
             record.remove_exports();

@@ -48,7 +48,10 @@ pub use self::replicas::{
 pub use self::reports::apply_volume_reports;
 pub use self::retention::describe_retained_drain;
 pub use self::salvage::{add_salvage_candidate, start_salvage};
-pub use self::snapshots::{complete_intents, execute_snapshot_action, get_snapshot_outcome};
+pub use self::snapshots::{
+    add_snapshot, complete_intents, delete_snapshot, execute_snapshot_action, get_snapshot_outcome,
+    publish_snapshot, validate_new_snapshot,
+};
 pub use self::states::{explain_volume_state, get_replica_state, get_volume_state, has_all_copies};
 pub use self::volume::Volume;
 use super::cluster::Cluster;

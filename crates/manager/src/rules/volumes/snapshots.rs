@@ -26,10 +26,11 @@ const MAX_PENDING_INTENTS: usize = 64;
 const MAX_REFUSED_REVERTS: usize = MAX_PENDING_INTENTS;
 
 impl VolumeRecord {
-    /// The snapshots that are neither being created nor being deleted.
+    /// The snapshots that are neither being created, alone or with a group, nor being deleted.
     pub fn iter_ready_snapshots(&self) -> impl Iterator<Item = &SnapshotRecord> {
         self.snapshots.iter().filter(|snapshot| {
-            !self.is_pending(CreateSnapshot(snapshot.id))
+            !snapshot.is_provisional
+                && !self.is_pending(CreateSnapshot(snapshot.id))
                 && !self.is_pending(DeleteSnapshot(snapshot.id))
         })
     }
@@ -47,6 +48,21 @@ impl VolumeRecord {
             uri: self
                 .find_export(View::Snapshot(snapshot.id))
                 .and_then(|export| export.uri.clone()),
+        }
+    }
+
+    /// Gives [`ErrorCode::Pending`] while the snapshot is being created.
+    pub fn describe_created_snapshot(&self, name: &str) -> Result<SnapshotInfo, ApiError> {
+        self.require_complete(name, CreateSnapshot)?;
+        Ok(self.describe_snapshot(self.find_ready_snapshot(name)?))
+    }
+
+    /// Keeps each provisional snapshot under a name that promises no group. Lost metadata may have
+    /// published it, or deleted another snapshot of its group.
+    pub fn adopt_provisional_snapshots(&mut self) {
+        for snapshot in self.snapshots.iter_mut().filter(|snapshot| snapshot.is_provisional) {
+            (snapshot.name, snapshot.schedule) = (format_recovered_name(snapshot.id), None);
+            (snapshot.is_provisional, snapshot.is_cut_confirmed) = (false, false);
         }
     }
 
@@ -151,13 +167,12 @@ pub fn execute_snapshot_action(
 ) -> Result<(), ApiError> {
     let record = &cluster.volumes[&id].record;
     let snapshot = record.find_ready_snapshot(name).map(|snapshot| snapshot.id);
-    let require_detached = |view: View, refused_action: &str| {
-        record
-            .find_export(view)
-            .map_or(Ok(()), |export| Err(export.create_attached_error(refused_action)))
-    };
     match action {
-        SnapshotAction::Create => create_snapshot(cluster, now, id, name),
+        SnapshotAction::Create => {
+            validate_new_snapshot(cluster, now, id, name)?;
+            add_snapshot(cluster, id, name, None, false);
+            Ok(())
+        }
         SnapshotAction::Attach(request) => {
             attach_view(cluster, now, id, View::Snapshot(snapshot?), request)
         }
@@ -166,18 +181,38 @@ pub fn execute_snapshot_action(
         }
         SnapshotAction::Revert => {
             let change = Revert(snapshot?);
-            require_detached(View::Head, "revert")?;
+            require_detached(record, View::Head, "revert")?;
             queue_intent(cluster, now, id, IntentAction::ChangeCatalog(change))
         }
         SnapshotAction::Clone { id: clone, name: clone_name } => {
             start_clone(cluster, now, id, name, *clone, clone_name)
         }
-        SnapshotAction::Delete => {
-            let snapshot = snapshot?;
-            require_detached(View::Snapshot(snapshot), "delete the snapshot")?;
-            queue_intent(cluster, now, id, IntentAction::ChangeCatalog(DeleteSnapshot(snapshot)))
-        }
+        SnapshotAction::Delete => delete_snapshot(cluster, now, id, snapshot?),
     }
+}
+
+pub fn delete_snapshot(
+    cluster: &mut Cluster,
+    now: Instant,
+    id: VolumeId,
+    snapshot: SnapshotId,
+) -> Result<(), ApiError> {
+    require_detached(
+        &cluster.volumes[&id].record,
+        View::Snapshot(snapshot),
+        "delete the snapshot",
+    )?;
+    queue_intent(cluster, now, id, IntentAction::ChangeCatalog(DeleteSnapshot(snapshot)))
+}
+
+fn require_detached(
+    record: &VolumeRecord,
+    view: View,
+    refused_action: &str,
+) -> Result<(), ApiError> {
+    record
+        .find_export(view)
+        .map_or(Ok(()), |export| Err(export.create_attached_error(refused_action)))
 }
 
 pub fn get_snapshot_outcome(
@@ -190,9 +225,7 @@ pub fn get_snapshot_outcome(
     let volume = cluster.volumes.find_volume(&cluster.recovery, volume_name);
     match action {
         SnapshotAction::Create => {
-            let record = &volume?.record;
-            record.require_complete(name, CreateSnapshot)?;
-            Ok(Outcome::Snapshot(record.describe_snapshot(record.find_ready_snapshot(name)?)))
+            volume?.record.describe_created_snapshot(name).map(Outcome::Snapshot)
         }
         SnapshotAction::Attach(_) => {
             let volume = volume?;
@@ -255,6 +288,8 @@ fn apply_intent(cluster: &mut Cluster, now: Instant, id: VolumeId, intent: Inten
             for snapshot in record.snapshots.iter_mut().filter(|snapshot| snapshot.id == created) {
                 (snapshot.created_at_ms, snapshot.size_bytes) = (time_ms, Some(record.size_bytes));
                 snapshot.creation_epoch = Some(record.membership.epoch);
+                snapshot.is_cut_confirmed =
+                    snapshot.is_provisional && record.membership.group_intent == Some(intent.id);
             }
         }
         IntentAction::ChangeCatalog(DeleteSnapshot(deleted)) => {
@@ -301,10 +336,9 @@ pub(super) fn name_unlisted_snapshots(cluster: &mut Cluster, now: Instant, id: V
     let adopted: Vec<_> = unknown
         .map(|&id| SnapshotRecord {
             id,
-            name: format!("recovered-{id}"),
+            name: format_recovered_name(id),
             created_at_ms: cluster.term.get_unix_time_ms(now),
-            size_bytes: None,
-            creation_epoch: None,
+            ..Default::default()
         })
         .filter(|new| record.snapshots.iter().all(|snapshot| snapshot.name != new.name))
         .take(MAX_SNAPSHOT_COUNT.saturating_sub(record.snapshots.len()))
@@ -318,12 +352,20 @@ pub(super) fn name_unlisted_snapshots(cluster: &mut Cluster, now: Instant, id: V
     }
 }
 
+fn format_recovered_name(id: SnapshotId) -> String {
+    format!("recovered-{id}")
+}
+
 fn queue_intent(
     cluster: &mut Cluster,
     now: Instant,
     id: VolumeId,
     action: IntentAction,
 ) -> Result<(), ApiError> {
+    validate_new_intent(cluster, now, id).map(|()| add_intent(cluster, id, action))
+}
+
+fn validate_new_intent(cluster: &Cluster, now: Instant, id: VolumeId) -> Result<(), ApiError> {
     let volume = &cluster.volumes[&id];
     require_available(cluster, now, volume)?;
     if volume.record.intents.len() >= MAX_PENDING_INTENTS {
@@ -332,23 +374,33 @@ fn queue_intent(
             volume.record.name
         )));
     }
+    Ok(())
+}
+
+fn add_intent(cluster: &mut Cluster, id: VolumeId, action: IntentAction) {
     update_volume(cluster, id, |record| {
         let intent = Intent { id: IntentId(record.allocate_id()), action };
         record.intents.push_back(intent);
     });
     notify_controller(cluster, id);
-    Ok(())
 }
 
-fn create_snapshot(
-    cluster: &mut Cluster,
+pub fn validate_new_snapshot(
+    cluster: &Cluster,
     now: Instant,
     id: VolumeId,
     name: &str,
 ) -> Result<(), ApiError> {
     validate_name("snapshot", name)?;
     let record = &cluster.volumes[&id].record;
-    if record.snapshots.iter().any(|snapshot| snapshot.name == name) {
+    if let Some(snapshot) = record.snapshots.iter().find(|snapshot| snapshot.name == name) {
+        if snapshot.is_provisional {
+            require_available(cluster, now, &cluster.volumes[&id])?;
+            return Err(ErrorCode::Pending.with_message(format!(
+                "snapshot {}@{name} belongs to an unfinished snapshot group",
+                record.name
+            )));
+        }
         return Err(ErrorCode::AlreadyExists.with_message(format!(
             "snapshot {}@{name} already exists; choose another name",
             record.name
@@ -360,18 +412,40 @@ fn create_snapshot(
             record.name
         )));
     }
-    // A snapshot has the id of the intent that creates it.
-    let snapshot = SnapshotId(record.get_next_id());
-    queue_intent(cluster, now, id, IntentAction::ChangeCatalog(CreateSnapshot(snapshot)))?;
+    validate_new_intent(cluster, now, id)
+}
+
+/// Call [`validate_new_snapshot`] first. A snapshot has the id of the intent that creates it.
+pub fn add_snapshot(
+    cluster: &mut Cluster,
+    id: VolumeId,
+    name: &str,
+    schedule: Option<&str>,
+    is_provisional: bool,
+) -> SnapshotId {
+    let snapshot_id = SnapshotId(cluster.volumes[&id].record.get_next_id());
+    add_intent(cluster, id, IntentAction::ChangeCatalog(CreateSnapshot(snapshot_id)));
     let snapshot = SnapshotRecord {
-        id: snapshot,
+        id: snapshot_id,
         name: name.into(),
-        created_at_ms: 0,
-        size_bytes: None,
-        creation_epoch: None,
+        schedule: schedule.map(String::from),
+        is_provisional,
+        ..Default::default()
     };
     update_volume(cluster, id, |record| record.snapshots.push(snapshot));
-    Ok(())
+    snapshot_id
+}
+
+/// The snapshots of one group get the same time.
+pub fn publish_snapshot(cluster: &mut Cluster, now: Instant, id: VolumeId, published: SnapshotId) {
+    let time_ms = cluster.term.get_unix_time_ms(now);
+    update_volume(cluster, id, |record| {
+        for snapshot in record.snapshots.iter_mut().filter(|snapshot| snapshot.id == published) {
+            (snapshot.is_provisional, snapshot.is_cut_confirmed) = (false, false);
+            snapshot.created_at_ms = time_ms;
+        }
+    });
+    notify_controller(cluster, id);
 }
 
 fn start_clone(

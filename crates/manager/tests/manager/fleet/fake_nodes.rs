@@ -317,6 +317,7 @@ impl Fleet {
         });
         VolumeReport {
             status: VolumeStatus {
+                group_progress: None,
                 retention: None,
                 lacks_only_space: false,
                 has_fenced_member: false,
