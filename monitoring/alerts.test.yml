@@ -118,6 +118,7 @@ tests:
       - {series: 'pipevol_last_event_timestamp_seconds{kind="disk_error"}', values: _ _ 110x70}
       - {series: 'pipevol_last_event_timestamp_seconds{kind="data_lost"}', values: _ _ 110x70}
       - {series: 'pipevol_last_event_timestamp_seconds{kind="backup_job_failed"}', values: _ _ 110x70}
+      - {series: 'pipevol_last_event_timestamp_seconds{kind="schedule_run_failed"}', values: _ _ 110x70}
       - {series: 'pipevol_last_event_timestamp_seconds{kind="audit"}', values: 0+60x70}
       - {series: 'pipevol_replica_checksum_errors_total{node="new"}', values: 0 0 1x70}
       - {series: 'pipevol_replica_checksum_errors_total{node="old"}', values: 5 5 0x70}
@@ -130,6 +131,7 @@ tests:
           - {labels: '{alertname="PipevolDiskErrors"}', value: 1}
           - {labels: '{alertname="PipevolDataLost"}', value: 1}
           - {labels: '{alertname="PipevolBackupJobFailed"}', value: 1}
+          - {labels: '{alertname="PipevolScheduleRunFailed"}', value: 1}
           - {labels: '{alertname="PipevolChecksumErrors", node="new"}', value: 1}
           - {labels: '{alertname="PipevolRequestErrors", volume="new"}', value: 1}
       - {expr: *firing, eval_time: 65m, exp_samples: []}

@@ -173,6 +173,13 @@ groups:
           summary: "A backup or restore has failed or was cancelled. `pipevol backup jobs` gives the reason."
           runbook_url: file:///usr/share/doc/pipevol/docs/runbook.md#failed-backup-or-restore
 
+      - alert: PipevolScheduleRunFailed
+        expr: time() - max(max_over_time(pipevol_last_event_timestamp_seconds{kind="schedule_run_failed"}[1h])) < 3600
+        labels: {severity: warning}
+        annotations:
+          summary: "A scheduled snapshot or backup has failed or was missed. `pipevol schedule list` gives the reason."
+          runbook_url: file:///usr/share/doc/pipevol/docs/runbook.md#failed-or-missed-schedule
+
       # A rolling restart evicts each replica once, and a volume has at most 5.
       - alert: PipevolRepeatedEvictions
         expr: sum by (volume) (increase(pipevol_volume_evictions_total[1h])) >= 6

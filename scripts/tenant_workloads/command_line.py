@@ -11,12 +11,13 @@ from harness.guest_machine import KERNEL_OPTION, find_missing_kernel
 from harness.options import add_option, exit_unless_installed, parse_count
 from harness.results import format_metrics
 
-from . import guest, images, postgres
+from . import guest, images, postgres, postgres_backup
 from .faults import MIN_RATE
 from .file_systems import EXT4, XFS
 
 # Each has list_programs(), run_workload(cluster, options) and run_negative_tests(cluster, options).
 WORKLOADS = {"ext4": EXT4, "xfs": XFS, "postgres": postgres, "images": images, "guest": guest}
+WORKLOADS["postgres-backup"] = postgres_backup
 
 
 def main():
@@ -35,9 +36,10 @@ def run_in_cluster(name, options):
     workload = WORKLOADS[name]
     run_test = workload.run_negative_tests if options.negative else workload.run_workload
     log_directory = options.log_dir / name
+    up_arguments = ["--fault-injection", *getattr(workload, "UP_ARGUMENTS", [])]
     try:
         with harness.TemporaryCluster(
-            options.binary, options.data_dir, ["--fault-injection"], options.settings, log_directory
+            options.binary, options.data_dir, up_arguments, options.settings, log_directory
         ) as cluster:
             metrics = run_test(cluster, options) or {}
     except Exception as error:

@@ -1,6 +1,7 @@
 //! The administrator's client.
 
 mod backups;
+mod schedules;
 
 use std::path::Path;
 use std::time::{Duration, Instant};

@@ -252,6 +252,8 @@ pub enum EventKind {
     /// A backup or a restore has ended.
     BackupJobCompleted,
     BackupJobFailed,
+    /// A run of a schedule has failed for a volume, or was missed.
+    ScheduleRunFailed,
     #[serde(untagged)]
     Volume(VolumeEventKind),
 }
@@ -274,6 +276,7 @@ impl EventKind {
             Self::RecoveryCompleted,
             Self::BackupJobCompleted,
             Self::BackupJobFailed,
+            Self::ScheduleRunFailed,
         ];
         kinds.into_iter().chain(VolumeEventKind::ALL.iter().copied().map(Self::Volume))
     }

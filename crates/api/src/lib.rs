@@ -19,6 +19,7 @@ mod node_protocol;
 mod permissions;
 mod record_key;
 mod recovery;
+mod schedule;
 mod shutdown;
 mod statistics;
 mod tls;
@@ -43,6 +44,7 @@ pub use node_protocol::*;
 pub use permissions::{ControllerHost, Permissions, Revocation, Revocations};
 pub use record_key::RecordKey;
 pub use recovery::*;
+pub use schedule::*;
 pub use shutdown::*;
 pub use statistics::*;
 pub use tls::{

@@ -8,7 +8,7 @@ use pipevol_protocol::{
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::{IoCounters, IoRates, StageInfo};
+use crate::{IoCounters, IoRates, Labels, StageInfo};
 
 pub const DEFAULT_REPLICA_COUNT: u8 = 3;
 pub const DEFAULT_IO_TIMEOUT_MS: u64 = 30_000;
@@ -37,6 +37,8 @@ pub struct CreateVolumeRequest {
     pub shard_count: Option<u16>,
     pub io_timeout_ms: Option<u64>,
     pub failure_domain: Option<FailureDomain>,
+    #[serde(default, skip_serializing_if = "Labels::is_empty")]
+    pub labels: Labels,
 }
 
 /// An absent field keeps its value. A limit of 0 removes that limit.
@@ -53,6 +55,9 @@ pub struct UpdateVolumeRequest {
     /// Bytes per second.
     pub max_bandwidth_bytes: Option<u64>,
     pub max_inflight: Option<u32>,
+    /// The labels to set. An empty value removes a label.
+    #[serde(default, skip_serializing_if = "Labels::is_empty")]
+    pub labels: Labels,
 }
 
 /// Lets the replicas that are kept for a volume's unreadable blocks be erased.
@@ -161,6 +166,8 @@ pub struct VolumeInfo {
     pub io_timeout_ms: u64,
     pub failure_domain: FailureDomain,
     pub limits: VolumeLimits,
+    #[serde(default)]
+    pub labels: Labels,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]

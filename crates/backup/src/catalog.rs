@@ -26,6 +26,16 @@ pub struct SnapshotDescription {
     pub size_bytes: u64,
     /// Unix time.
     pub created_at_ms: u64,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub schedule: Option<ScheduleMark>,
+}
+
+/// Marks a backup that a schedule has made, and that it may delete.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ScheduleMark {
+    pub schedule: String,
+    /// The number of volumes whose snapshots were taken together.
+    pub group_size: usize,
 }
 
 /// It never changes.
@@ -166,6 +176,26 @@ impl Repository {
                 .retain(|id, entry| Some(*id) > after && entry.is_present() && !entry.is_deleted);
             entries.extend(catalog.into_iter().take(limit - entries.len()));
         }
+        self.summarize_backups(entries).await
+    }
+
+    /// In ascending order of id.
+    pub async fn list_volume_backups(&self, volume: VolumeId) -> Result<Vec<BackupSummary>> {
+        let mut catalog =
+            self.list_catalog(&ChainId::for_volume(volume).get_catalog_prefix()).await?;
+        catalog.retain(|_, entry| entry.is_present() && !entry.is_deleted);
+        let mut summaries = self.summarize_backups(catalog.into_iter().collect()).await?;
+        // The id of a chain is shorter than that of its volume.
+        summaries.retain(|summary| {
+            summary.record.as_ref().is_some_and(|record| record.source.volume_id == volume)
+        });
+        Ok(summaries)
+    }
+
+    async fn summarize_backups(
+        &self,
+        entries: Vec<(BackupId, CatalogEntry)>,
+    ) -> Result<Vec<BackupSummary>> {
         let summaries = stream::iter(entries).map(|(id, entry)| self.summarize_backup(id, entry));
         summaries.buffered(CONCURRENT_REQUEST_COUNT).try_collect().await
     }

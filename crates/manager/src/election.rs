@@ -11,6 +11,7 @@ use tokio::time::{sleep, timeout};
 use crate::ManagerError;
 use crate::leader_record::{FencedWriter, Holder, LEADER_KEY, wait_to_retry};
 use crate::rules::{Manager, ManagerOptions, Records, Writes};
+use crate::schedule_runner::run_schedules;
 use crate::store::MetadataStore;
 use crate::term::{LEASE_DURATION, Term};
 
@@ -176,6 +177,7 @@ impl Candidate {
         tokio::select! {
             result = term.store_writes(self.writer.insert(writer)) => result?,
             () = term.run_timer() => {}
+            () = run_schedules(term.clone()) => {}
         }
         tracing::warn!("this manager is no longer the leader");
         self.end_term();

@@ -11,8 +11,10 @@ mod leader_record;
 mod lease_release;
 mod restore;
 pub mod rules;
+mod schedule_runner;
 mod server;
 pub mod store;
+mod target_access;
 mod term;
 
 use std::net::SocketAddr;

@@ -176,6 +176,10 @@ impl Simulation {
         self.execute_requests(volume, view, &reads.collect::<Vec<_>>())
     }
 
+    pub fn is_administrator_idle(&self) -> bool {
+        self.administrator.is_idle()
+    }
+
     /// Does not wait for the result.
     pub fn start_admin_request(&mut self, request: AdminRequest) {
         self.administrator.queue_request(request);

@@ -7,8 +7,8 @@ use std::time::Instant;
 use pipevol_api::{
     AcceptLossRequest, ApiError, AttachRequest, Attachment, CreateGroupRequest,
     CreateVolumeRequest, DiskInfo, DrainProgress, ErrorCode, Event, EventKind, FaultSettings,
-    MaintenanceRequest, NodeInfo, REQUEST_ID_HEADER, RecoverRequest, RecoveryPlan, SnapshotInfo,
-    UpdateVolumeRequest, VolumeInfo,
+    MaintenanceRequest, NodeInfo, REQUEST_ID_HEADER, RecoverRequest, RecoveryPlan, RunResult,
+    ScheduleInfo, ScheduleSpec, SnapshotInfo, UpdateVolumeRequest, VolumeInfo,
 };
 use pipevol_protocol::VolumeId;
 use serde::Serialize;
@@ -46,6 +46,10 @@ pub enum Operation {
         action: SnapshotAction,
     },
     CreateSnapshotGroup(CreateGroupRequest),
+    Schedule {
+        schedule: String,
+        action: ScheduleAction,
+    },
     Node {
         node: String,
         action: NodeAction,
@@ -87,6 +91,14 @@ pub enum SnapshotAction {
 
 #[derive(Clone, Debug, Serialize)]
 #[serde(rename_all = "kebab-case")]
+pub enum ScheduleAction {
+    Create(ScheduleSpec),
+    Run,
+    Delete,
+}
+
+#[derive(Clone, Debug, Serialize)]
+#[serde(rename_all = "kebab-case")]
 pub enum NodeAction {
     Cordon,
     Uncordon,
@@ -115,6 +127,8 @@ pub enum Outcome {
     Attachment(Attachment),
     Snapshot(SnapshotInfo),
     Snapshots(Vec<SnapshotInfo>),
+    Schedule(Box<ScheduleInfo>),
+    Run(RunResult),
     Node(NodeInfo),
     Disk(DiskInfo),
     Drain(DrainProgress),
@@ -139,6 +153,9 @@ impl fmt::Display for Operation {
                 let members = request.members.iter();
                 let names = members.map(|member| format!("{}@{}", member.volume, member.snapshot));
                 (format!("snapshots {}", Vec::from_iter(names).join(" ")), "create".into())
+            }
+            Self::Schedule { schedule, action } => {
+                (format!("schedule {schedule}"), serde_json::json!(action))
             }
             Self::Node { node, action } => (format!("node {node}"), serde_json::json!(action)),
             Self::Disk { node, path, action } => {
@@ -192,7 +209,9 @@ impl Manager {
             Operation::Node { node, .. } | Operation::Disk { node, .. } => {
                 (None, Some(node.clone()))
             }
-            Operation::CreateSnapshotGroup(_) | Operation::RecoverMetadata(_) => (None, None),
+            Operation::CreateSnapshotGroup(_)
+            | Operation::Schedule { .. }
+            | Operation::RecoverMetadata(_) => (None, None),
         };
         let event = Event {
             volume,
@@ -227,6 +246,9 @@ impl Manager {
                 .snapshot_groups
                 .get_outcome(&self.cluster, &request.members)
                 .map(Outcome::Snapshots),
+            Operation::Schedule { schedule, action } => {
+                self.schedules.get_outcome(&self.cluster, schedule, action)
+            }
             Operation::Node { node, action } => {
                 nodes::get_node_outcome(&self.cluster, now, node, action)
             }
@@ -265,6 +287,13 @@ impl Manager {
             Operation::CreateSnapshotGroup(request) => {
                 self.snapshot_groups.create_group(&mut self.cluster, now, &request.members, None)
             }
+            Operation::Schedule { schedule, action } => self.schedules.execute_action(
+                &mut self.cluster,
+                &self.backups,
+                now,
+                schedule,
+                action,
+            ),
             Operation::Node { node, action } => {
                 nodes::execute_node_action(&mut self.cluster, now, node, action)
             }

@@ -145,6 +145,7 @@ pub fn describe_volume(cluster: &Cluster, volume: &Volume) -> VolumeInfo {
         io_timeout_ms: record.io_timeout_ms,
         failure_domain: record.failure_domain,
         limits: record.limits,
+        labels: record.labels.clone(),
     }
 }
 

@@ -20,6 +20,7 @@ use super::migration::migrate_records;
 use super::nodes::{self, SessionId};
 use super::queries::Queries;
 use super::records::{DecodeError, Record, Records, decode_records};
+use super::schedules::Schedules;
 use super::snapshot_groups::SnapshotGroups;
 use super::term::{ManagerOptions, SWEEP_INTERVAL};
 use super::write_queue::WriteBatch;
@@ -42,6 +43,7 @@ pub struct Manager {
     pub(super) cluster: Cluster,
     queries: Queries,
     pub(super) backups: Backups,
+    pub(super) schedules: Schedules,
     pub(super) snapshot_groups: SnapshotGroups,
 }
 
@@ -56,6 +58,7 @@ impl Manager {
             cluster: Cluster::new(options, now),
             queries: Queries::default(),
             backups: Backups::default(),
+            schedules: Schedules::default(),
             snapshot_groups: SnapshotGroups::default(),
         };
         let records = migrate_records(records, &mut manager.cluster.write_queue)?;
@@ -101,6 +104,7 @@ impl Manager {
             Record::FeatureLevel(record) => cluster.feature_gate.load_record(record),
             Record::BackupTarget(record) => self.backups.load_target(record),
             Record::BackupJob(record) => self.backups.load_job(*record),
+            Record::Schedule(record) => self.schedules.load_record(*record),
             Record::Event(event) => cluster.event_log.insert_event(event),
         }
     }

@@ -32,6 +32,7 @@ mod queries;
 mod records;
 mod recovery;
 mod repair;
+mod schedules;
 mod snapshot_groups;
 mod stages;
 mod stop_check;
@@ -42,9 +43,10 @@ mod volumes;
 mod warm_up;
 mod write_queue;
 
-pub use self::backups::{BackupPlan, RequestOrigin};
+pub use self::backups::{BackupOrigin, BackupPlan, RequestOrigin};
 pub use self::commands::{
-    Command, DiskAction, NodeAction, Operation, Outcome, SnapshotAction, VolumeAction,
+    Command, DiskAction, NodeAction, Operation, Outcome, ScheduleAction, SnapshotAction,
+    VolumeAction,
 };
 pub use self::descriptions::Page;
 pub use self::feature_gate::FEATURE_LEVEL_KEY;
@@ -53,5 +55,6 @@ pub use self::nodes::SessionId;
 pub use self::records::{
     DecodeError, Records, build_recovery_writes, contains_volumes, prepare_restored_records,
 };
+pub use self::schedules::{ScheduledTask, select_expired_backups};
 pub use self::term::ManagerOptions;
 pub use self::write_queue::{MAX_BATCH_BYTES, MAX_BATCH_WRITES, WriteBatch, Writes, split_writes};

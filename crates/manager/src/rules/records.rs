@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::path::PathBuf;
 
 use pipevol_api::{
-    Event, ExportSpec, FailureDomain, FaultSettings, NodeRole, RecordKey, Registration,
+    Event, ExportSpec, FailureDomain, FaultSettings, Labels, NodeRole, RecordKey, Registration,
     RestartOrder, VolumeLimits,
 };
 use pipevol_protocol::{
@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use super::backups::{JobRecord, TargetRecord};
 use super::feature_gate::{FEATURE_LEVEL_KEY, FeatureLevelRecord};
 use super::migration::migrate_records;
+use super::schedules::ScheduleRecord;
 use super::volumes::ExportPortRecord;
 use super::write_queue::{WriteQueue, Writes};
 
@@ -236,6 +237,8 @@ pub(super) struct VolumeRecord {
     pub io_timeout_ms: u64,
     pub failure_domain: FailureDomain,
     pub limits: VolumeLimits,
+    #[serde(default, skip_serializing_if = "Labels::is_empty")]
+    pub labels: Labels,
     pub controller: String,
     /// The controller nodes that may still serve an export that this record has taken from them.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
@@ -504,6 +507,7 @@ pub(super) enum Record {
     Event(Event),
     BackupTarget(TargetRecord),
     BackupJob(Box<JobRecord>),
+    Schedule(Box<ScheduleRecord>),
 }
 
 /// Decodes all records, and orders each after those that it refers to.
@@ -530,6 +534,7 @@ pub(super) fn decode_records(records: &Records) -> Result<Vec<Record>, DecodeErr
             | Record::FeatureLevel(_)
             | Record::BackupTarget(_)
             | Record::BackupJob(_)
+            | Record::Schedule(_)
             | Record::Event(_) => true,
         };
         if !has_valid_references {
@@ -564,6 +569,7 @@ fn decode_record(records: &Records, key: &str) -> Result<Option<Record>, DecodeE
         Some(FEATURE_LEVEL_KEY) => Record::FeatureLevel(decode_value(records, key)?),
         Some("backup-targets") => Record::BackupTarget(decode_value(records, key)?),
         Some("backup-jobs") => Record::BackupJob(decode_value(records, key)?),
+        Some("schedules") => Record::Schedule(decode_value(records, key)?),
         Some("events") => Record::Event(decode_value(records, key)?),
         _ => return Err(DecodeError { key: key.into(), reason: "unknown key prefix".into() }),
     }))
@@ -586,6 +592,7 @@ pub fn prepare_restored_records(records: Records) -> Result<Records, DecodeError
     for record in decode_records(&records)? {
         match record {
             Record::Recovery(recovery) => writes.delete_record(&recovery),
+            Record::Schedule(schedule) => writes.put_record(&schedule.into_restored()),
             Record::Disk(disk) => {
                 // A removed disk may have been added again.
                 let retirement = disk.retirement.filter(|_| !disk.is_removing());
@@ -611,6 +618,9 @@ pub fn build_recovery_writes(records: &Records) -> Result<Writes, DecodeError> {
         match record {
             Record::Disk(disk) => {
                 writes.insert(disk.get_key(), Some(disk.into_restored().encode_value()));
+            }
+            Record::Schedule(schedule) => {
+                writes.insert(schedule.get_key(), Some(schedule.into_restored().encode_value()));
             }
             Record::Volume(volume) if volume.clone_source.is_none() => {
                 let recovery = RecoveryRecord { volume: volume.id, ..RecoveryRecord::default() };

@@ -16,8 +16,8 @@ use super::openapi::DocumentedRouter;
 use super::request::{ErrorResponse, Input, NoInput, Operator, PathNames, Reply};
 use crate::leader_record::{FORMAT_VERSION, LEADER_KEY, get_format_version};
 use crate::rules::{
-    Command, DiskAction, Manager, NodeAction, Operation, Outcome, Page, SnapshotAction,
-    VolumeAction,
+    Command, DiskAction, Manager, NodeAction, Operation, Outcome, Page, ScheduleAction,
+    SnapshotAction, VolumeAction,
 };
 use crate::store::verify_records;
 
@@ -48,6 +48,7 @@ pub fn build_router() -> Router<Arc<Server>> {
     });
     add_volume_routes(&mut router);
     add_snapshot_routes(&mut router);
+    add_schedule_routes(&mut router);
     add_node_routes(&mut router);
     add_disk_routes(&mut router);
     super::backup_routes::add_backup_routes(&mut router);
@@ -147,6 +148,30 @@ fn add_snapshot_routes(router: &mut DocumentedRouter) {
                 name: request.name,
             })
         },
+    );
+}
+
+fn add_schedule_routes(router: &mut DocumentedRouter) {
+    router.add_read("listSchedules", "GET /v1/schedules", |read: Read<NoInput>| {
+        Ok(read.rules.list_schedules())
+    });
+    router.add_command::<ScheduleSpec, ScheduleInfo>(
+        "createSchedule",
+        "POST /v1/schedules",
+        |_, spec| Operation::Schedule {
+            schedule: spec.name.clone(),
+            action: ScheduleAction::Create(spec),
+        },
+    );
+    router.add_command::<NoInput, RunResult>(
+        "runSchedule",
+        "POST /v1/schedules/{schedule}/run",
+        |names, _| Operation::Schedule { schedule: names.schedule, action: ScheduleAction::Run },
+    );
+    router.add_command::<NoInput, ()>(
+        "deleteSchedule",
+        "DELETE /v1/schedules/{schedule}",
+        |names, _| Operation::Schedule { schedule: names.schedule, action: ScheduleAction::Delete },
     );
 }
 

@@ -1,7 +1,7 @@
 //! The routes for backup targets, backups and jobs. The manager accesses a target itself, except for the data of a job.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use axum::Json;
 use axum::response::IntoResponse;
@@ -10,19 +10,14 @@ use pipevol_backup::{BackupError, BackupSummary, Repository};
 use pipevol_protocol::{BackupId, JobId, VolumeId};
 use serde::Serialize;
 use serde_json::{Value, json};
-use tokio::sync::Semaphore;
 
 use super::Server;
 use super::openapi::DocumentedRouter;
 use super::request::{ErrorResponse, Input, NoInput, Operator, PathNames, Reply};
-use crate::rules::{Manager, RequestOrigin};
+use crate::rules::{BackupOrigin, Manager, RequestOrigin};
+use crate::target_access::{TargetAccess, convert_error, poll_rules};
 
 const MAX_PAGE_LENGTH: usize = 1000;
-/// Covers a takeover of the volume, and the warm-up of a new leader.
-const MAX_RULE_WAIT: Duration = Duration::from_secs(45);
-
-/// For verifications and collections, each of which holds up to about 200 MiB.
-static TRANSFER_PERMITS: Semaphore = Semaphore::const_new(2);
 
 pub fn add_backup_routes(router: &mut DocumentedRouter) {
     let route =
@@ -88,12 +83,11 @@ impl Call {
         &self,
         call: impl FnMut(&mut Manager, Instant) -> Result<T, ApiError>,
     ) -> Result<T, ApiError> {
-        self.server.get_term()?.poll_rules(MAX_RULE_WAIT, call).await
+        poll_rules(&*self.server.get_term()?, call).await
     }
 
-    async fn open_repository(&self) -> Result<Repository, ApiError> {
-        let spec = self.poll_rules(|rules, _| rules.get_target_spec(&self.names.target)).await?;
-        Repository::open(&spec).await.map_err(convert_error)
+    async fn open_target(&self) -> Result<TargetAccess, ApiError> {
+        TargetAccess::open(self.server.get_term()?, &self.names.target).await
     }
 }
 
@@ -137,24 +131,14 @@ async fn remove_target(operator: Operator, _: Input<NoInput>) -> Reply<()> {
 }
 
 async fn start_backup(call: Call, request: CreateBackupRequest) -> Result<JobInfo, ApiError> {
-    let Call { origin, names, .. } = &call;
+    let origin = &call.origin;
     if let Some(job) = call
         .poll_rules(|rules, _| rules.find_requested_job(origin, JobKind::Backup, &request.volume))
         .await?
     {
         return Ok(job);
     }
-    let plan = call.poll_rules(|rules, now| rules.plan_backup(now, &request)).await?;
-    let repository = call.open_repository().await?;
-    let record =
-        repository.start_backup(plan.source, &plan.candidates).await.map_err(convert_error)?;
-    let result =
-        call.poll_rules(|rules, now| rules.start_backup(now, origin, &names.target, &record)).await;
-    // After `Unavailable`, the job may have been stored.
-    if result.as_ref().is_err_and(|error| error.code != ErrorCode::Unavailable) {
-        repository.delete_backup(record.id).await.map_err(convert_error)?;
-    }
-    result
+    call.open_target().await?.start_backup(&BackupOrigin::Request(origin), &request).await
 }
 
 async fn start_restore(call: Call, request: RestoreRequest) -> Result<JobInfo, ApiError> {
@@ -165,8 +149,13 @@ async fn start_restore(call: Call, request: RestoreRequest) -> Result<JobInfo, A
     {
         return Ok(job);
     }
-    let backup =
-        call.open_repository().await?.get_backup(parse_id(names)?).await.map_err(convert_error)?;
+    let backup = call
+        .open_target()
+        .await?
+        .repository
+        .get_backup(parse_id(names)?)
+        .await
+        .map_err(convert_error)?;
     let (record, volume_id) =
         (backup.record.expect("a complete backup has a record"), VolumeId(rand::random()));
     call.poll_rules(|rules, now| {
@@ -188,8 +177,9 @@ async fn list_backups(
         .map_err(create_invalid_error)?;
     let list_page = |call: Call, (after, limit)| async move {
         let summaries = call
-            .open_repository()
+            .open_target()
             .await?
+            .repository
             .list_backups(after, limit)
             .await
             .map_err(convert_error)?;
@@ -201,9 +191,8 @@ async fn list_backups(
 }
 
 async fn verify_backup(call: Call, _: &str) -> Result<BackupVerification, ApiError> {
-    let (id, repository) = (parse_id(&call.names)?, call.open_repository().await?);
-    let _permit = TRANSFER_PERMITS.acquire().await;
-    let report = repository.verify_backup(id).await.map_err(convert_error)?;
+    let id = parse_id(&call.names)?;
+    let report = call.open_target().await?.verify_backup(id).await?;
     Ok(BackupVerification {
         verified_bytes: report.verified_bytes,
         damaged_object_count: report.damaged_object_count,
@@ -212,8 +201,8 @@ async fn verify_backup(call: Call, _: &str) -> Result<BackupVerification, ApiErr
 }
 
 async fn delete_backup(call: Call, _: &str) -> Result<BackupDeletion, ApiError> {
-    let (id, repository) = (parse_id(&call.names)?, call.open_repository().await?);
-    let absence = match repository.delete_backup(id).await {
+    let (id, access) = (parse_id(&call.names)?, call.open_target().await?);
+    let absence = match access.repository.delete_backup(id).await {
         Ok(()) => {
             let message = format!("backup {id}: delete target={}", call.names.target);
             let audit = |rules: &mut Manager, now| {
@@ -226,12 +215,7 @@ async fn delete_backup(call: Call, _: &str) -> Result<BackupDeletion, ApiError> 
         Err(error @ BackupError::AbsentBackup(_)) => Some(error),
         Err(error) => return Err(convert_error(error)),
     };
-    let _permit = TRANSFER_PERMITS.acquire().await;
-    let report = repository.collect_garbage(id).await.map_err(|error| {
-        ErrorCode::FailedPrecondition.with_message(format!(
-            "backup {id} is deleted, but not all of its space is released; repeat this command once this is fixed: {error}"
-        ))
-    })?;
+    let report = access.collect_garbage(id).await?;
     match absence.filter(|_| report.released_bytes == 0) {
         Some(error) => Err(convert_error(error)),
         None => Ok(BackupDeletion { released_bytes: report.released_bytes }),
@@ -280,14 +264,4 @@ fn describe_backup(BackupSummary { id, state, record, totals }: BackupSummary) -
 
 fn create_invalid_error(cause: impl ToString) -> ApiError {
     ErrorCode::InvalidArgument.with_message(cause.to_string())
-}
-
-/// An outage of the target is not `Unavailable`, after which a client would try another manager.
-fn convert_error(error: BackupError) -> ApiError {
-    let code = match error {
-        BackupError::InvalidTarget(_) => ErrorCode::InvalidArgument,
-        BackupError::AbsentBackup(_) => ErrorCode::NotFound,
-        _ => ErrorCode::FailedPrecondition,
-    };
-    code.with_message(error.to_string())
 }

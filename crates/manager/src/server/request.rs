@@ -68,6 +68,7 @@ pub struct PathNames {
     pub snapshot: String,
     pub node: String,
     pub target: String,
+    pub schedule: String,
     /// Of a backup or a job.
     pub id: String,
 }

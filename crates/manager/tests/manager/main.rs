@@ -26,6 +26,7 @@ mod repair_budget;
 mod repeated_requests;
 mod replaced_controllers;
 mod scale;
+mod schedules;
 mod stop_check;
 mod unlisted_controllers;
 mod versions;

@@ -14,6 +14,7 @@ mod metadata;
 mod node;
 mod restart;
 mod restart_trigger;
+mod schedule;
 mod setup;
 mod snapshot;
 mod snapshot_diff;
@@ -69,6 +70,8 @@ enum Command {
     #[command(subcommand)]
     Backup(backup::Command),
     #[command(subcommand)]
+    Schedule(schedule::Command),
+    #[command(subcommand)]
     Node(node::Command),
     #[command(subcommand)]
     Disk(disk::Command),
@@ -111,6 +114,7 @@ pub fn run(Arguments { command, context }: Arguments) -> Result<()> {
         Command::Volume(command) => context.run_with_client(volume::run, command),
         Command::Snapshot(command) => context.run_with_client(snapshot::run, command),
         Command::Backup(command) => context.run_with_client(backup::run, command),
+        Command::Schedule(command) => context.run_with_client(schedule::run, command),
         Command::Node(node::Command::Join(arguments)) => setup::run_join(*arguments, &context),
         Command::Node(node::Command::Admin(command)) => context.run_with_client(node::run, command),
         Command::Disk(command) => context.run_with_client(disk::run, command),

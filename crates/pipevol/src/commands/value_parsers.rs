@@ -27,3 +27,9 @@ pub fn resolve_address(text: &str) -> Result<SocketAddr> {
     let address = text.to_socket_addrs().ok().and_then(|addresses| addresses.min());
     address.context("expected HOST:PORT with a known host, such as 127.0.0.1:10809")
 }
+
+/// The manager validates the key and the value.
+pub fn parse_label(text: &str) -> Result<(String, String), String> {
+    let (key, value) = text.split_once('=').ok_or("expected KEY=VALUE, such as tier=gold")?;
+    Ok((key.into(), value.into()))
+}

@@ -16,7 +16,7 @@ use super::Context;
 use super::snapshot::SnapshotName;
 use super::tls_directory::{prepare_tls_directory, save_credential};
 use super::value_parsers::{
-    build_frontend_parser, build_variant_parser, parse_milliseconds, resolve_address,
+    build_frontend_parser, build_variant_parser, parse_label, parse_milliseconds, resolve_address,
 };
 use super::volume_report::{
     describe_state, get_rebuild_percent, print_statistics, print_volume, print_volumes,
@@ -79,7 +79,7 @@ Examples:
         #[arg(long, value_parser = parse_size)]
         size: u64,
     },
-    /// Change the replica count or the limits of a volume
+    /// Change the replica count, the limits or the labels of a volume
     #[command(
         after_help = "Example:\n  pipevol volume set db --max-iops 20000 --max-bandwidth 200M"
     )]
@@ -163,6 +163,9 @@ pub struct CreateArguments {
     #[arg(long, value_name = "KIND")]
     #[arg(value_parser = build_variant_parser::<FailureDomain>(&["rack", "host"]))]
     failure_domain: Option<FailureDomain>,
+    /// Label by which schedules select the volume; repeat it for several
+    #[arg(long, value_name = "KEY=VALUE", value_parser = parse_label)]
+    label: Vec<(String, String)>,
 }
 
 #[derive(clap::Args)]
@@ -239,6 +242,9 @@ pub struct Settings {
     /// How long a request may stall before it fails
     #[arg(long, value_name = "D", value_parser = parse_milliseconds)]
     io_timeout: Option<u64>,
+    /// Label by which schedules select the volume; KEY= removes it
+    #[arg(long, value_name = "KEY=VALUE", value_parser = parse_label)]
+    label: Vec<(String, String)>,
 }
 
 pub async fn run(command: Command, client: &Client, context: &Context) -> Result<()> {
@@ -301,6 +307,7 @@ async fn create_volume(
         shard_count: arguments.shards,
         io_timeout_ms: arguments.io_timeout,
         failure_domain: arguments.failure_domain,
+        labels: arguments.label.into_iter().collect(),
     };
     let volume = show_progress(format!("Creating {name}"), client.create_volume(&request)).await?;
     let size = format_size(volume.size_bytes);
@@ -333,6 +340,7 @@ async fn update_settings(
         replica_count: settings.replicas,
         min_replica_count: settings.min_replicas,
         io_timeout_ms: settings.io_timeout,
+        labels: settings.label.into_iter().collect(),
         max_iops: settings.max_iops,
         max_bandwidth_bytes: settings.max_bandwidth,
         max_inflight: settings.max_inflight,

@@ -42,6 +42,14 @@ pub fn print_volume(volume: &VolumeInfo) {
         ("Shards", volume.shard_count.to_string()),
         ("I/O timeout", format!("{:?}", Duration::from_millis(volume.io_timeout_ms))),
         ("Limits", format_limits(&volume.limits)),
+        (
+            "Labels",
+            if volume.labels.is_empty() {
+                "none".into()
+            } else {
+                pipevol_api::format_labels(&volume.labels)
+            },
+        ),
     ])
     .print();
     println!();

@@ -38,6 +38,7 @@ mod replaced_attach;
 mod replica_faults;
 mod restarts;
 mod rollback;
+mod schedules;
 mod security;
 mod small_requests;
 mod snapshots;

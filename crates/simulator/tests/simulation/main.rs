@@ -35,6 +35,7 @@ mod retained_writes;
 mod salvaged_exports;
 mod seeds;
 mod slow_disks;
+mod snapshot_groups;
 mod store;
 mod support;
 mod takeover_outages;

@@ -9,7 +9,7 @@ use pipevol_api::{
 use pipevol_backup::BackupRecord;
 use pipevol_protocol::{JobId, VolumeId};
 
-use super::{BackupPlan, RequestOrigin};
+use super::{BackupOrigin, BackupPlan, RequestOrigin};
 use crate::rules::{Manager, Page};
 
 impl Manager {
@@ -32,6 +32,7 @@ impl Manager {
         origin: &RequestOrigin,
         name: &str,
     ) -> Result<(), ApiError> {
+        self.schedules.require_unused_target(name)?;
         self.backups.remove_target(&mut self.cluster, now, origin, name)
     }
 
@@ -52,18 +53,23 @@ impl Manager {
         self.backups.find_requested_job(origin, kind, volume)
     }
 
+    pub fn find_scheduled_job(&self, volume: VolumeId, snapshot: &str) -> Option<JobId> {
+        self.backups.find_scheduled_job(volume, snapshot)
+    }
+
     pub fn plan_backup(
         &self,
         now: Instant,
+        origin: &BackupOrigin,
         request: &CreateBackupRequest,
     ) -> Result<BackupPlan, ApiError> {
-        self.backups.plan_backup(&self.cluster, now, request)
+        self.backups.plan_backup(&self.cluster, now, origin, request)
     }
 
     pub fn start_backup(
         &mut self,
         now: Instant,
-        origin: &RequestOrigin,
+        origin: &BackupOrigin,
         target: &str,
         record: &BackupRecord,
     ) -> Result<JobInfo, ApiError> {

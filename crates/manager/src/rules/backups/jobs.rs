@@ -47,6 +47,8 @@ pub(in crate::rules) struct JobRecord {
     pub(super) volume_id: VolumeId,
     pub(super) subject: Subject,
     pub(super) request_id: Option<String>,
+    #[serde(default)]
+    pub(super) is_scheduled: bool,
     /// Unix time.
     pub(super) ended_at_ms: Option<u64>,
     /// The latest report of the controller node, until it is applied.
@@ -186,7 +188,9 @@ impl JobRecord {
         self.ended_at_ms = Some(cluster.term.get_unix_time_ms(now));
         cluster.write_queue.start_group();
         cluster.write_queue.put_record(self);
-        cluster.record_event(now, kind, Some(self.volume_id), None, message);
+        if !self.is_scheduled {
+            cluster.record_event(now, kind, Some(self.volume_id), None, message);
+        }
         if cluster.volumes.contains_key(&self.volume_id) {
             volumes::notify_controller(cluster, self.volume_id);
         }

@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use pipevol_protocol::JobId;
 
 pub(super) use self::jobs::JobRecord;
-pub use self::requests::{BackupPlan, RequestOrigin};
+pub use self::requests::{BackupOrigin, BackupPlan, RequestOrigin};
 pub(super) use self::targets::TargetRecord;
 
 #[derive(Default)]

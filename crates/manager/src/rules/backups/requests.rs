@@ -6,7 +6,7 @@ use pipevol_api::{
     ApiError, AttachRequest, CreateBackupRequest, CreateVolumeRequest, ErrorCode, Event, EventKind,
     JobInfo, JobKind, JobStatus, REQUEST_ID_HEADER, RestoreRequest,
 };
-use pipevol_backup::{BackupRecord, SnapshotDescription};
+use pipevol_backup::{BackupRecord, ScheduleMark, SnapshotDescription};
 use pipevol_protocol::{JobId, SnapshotIdentity, VolumeId};
 
 use super::Backups;
@@ -41,6 +41,12 @@ impl RequestOrigin {
     }
 }
 
+pub enum BackupOrigin<'a> {
+    Request(&'a RequestOrigin),
+    /// Only its run has events, because those of a fleet's jobs would displace all others.
+    Schedule(&'a ScheduleMark),
+}
+
 /// The arguments of [`pipevol_backup::Repository::start_backup`].
 pub struct BackupPlan {
     pub source: SnapshotDescription,
@@ -66,10 +72,31 @@ impl Backups {
         }
     }
 
+    /// The running job that an earlier attempt of a schedule's task has started.
+    pub fn find_scheduled_job(&self, volume: VolumeId, snapshot: &str) -> Option<JobId> {
+        self.iter_snapshot_jobs(volume, snapshot)
+            .find(|job| job.is_scheduled)
+            .map(|job| job.info.id)
+    }
+
+    pub fn has_running_backup(&self, volume: VolumeId, snapshot: &str) -> bool {
+        self.iter_snapshot_jobs(volume, snapshot).next().is_some()
+    }
+
+    fn iter_snapshot_jobs(
+        &self,
+        volume: VolumeId,
+        snapshot: &str,
+    ) -> impl Iterator<Item = &JobRecord> {
+        self.iter_running_jobs()
+            .filter(move |job| job.volume_id == volume && job.info.snapshot == snapshot)
+    }
+
     pub fn plan_backup(
         &self,
         cluster: &Cluster,
         now: Instant,
+        origin: &BackupOrigin,
         request: &CreateBackupRequest,
     ) -> Result<BackupPlan, ApiError> {
         let volume = cluster.volumes.find_volume(&cluster.recovery, &request.volume)?;
@@ -92,6 +119,10 @@ impl Backups {
             identity: record.get_snapshot_identity(snapshot),
             size_bytes: record.get_snapshot_size(snapshot),
             created_at_ms: snapshot.created_at_ms,
+            schedule: match origin {
+                BackupOrigin::Request(_) => None,
+                BackupOrigin::Schedule(mark) => Some((*mark).clone()),
+            },
         };
         // The nearest snapshot has the fewest changes, unless there was a revert.
         let mut others = Vec::from_iter(record.iter_ready_snapshots().filter(|_| !request.full));
@@ -106,23 +137,23 @@ impl Backups {
         &mut self,
         cluster: &mut Cluster,
         now: Instant,
-        origin: &RequestOrigin,
+        origin: &BackupOrigin,
         target: &str,
         BackupRecord { id, source, base }: &BackupRecord,
     ) -> Result<JobInfo, ApiError> {
         let (volume, snapshot) = (source.volume.clone(), source.snapshot.clone());
         let request = CreateBackupRequest { volume, snapshot, full: true };
         self.get_target_spec(cluster, target)?;
-        if self.plan_backup(cluster, now, &request)?.source != *source {
+        if self.plan_backup(cluster, now, origin, &request)?.source != *source {
             return Err(ErrorCode::FailedPrecondition
                 .with_message("the snapshot was replaced meanwhile; try again"));
         }
         let CreateBackupRequest { volume, snapshot, .. } = request;
-        origin.record_audit_event(
-            cluster,
-            now,
-            format!("snapshot {volume}@{snapshot}: back up target={target} id={id}"),
-        );
+        cluster.write_queue.start_group();
+        if let BackupOrigin::Request(origin) = origin {
+            let message = format!("snapshot {volume}@{snapshot}: back up target={target} id={id}");
+            origin.record_audit_event(cluster, now, message);
+        }
         let info = JobInfo {
             id: JobId(id.0),
             kind: JobKind::Backup,
@@ -174,7 +205,7 @@ impl Backups {
         };
         let subject =
             Subject::Restore { history: get_history(&cluster.volumes[&volume_id].record) };
-        let info = self.add_job(cluster, origin, info, volume_id, subject);
+        let info = self.add_job(cluster, &BackupOrigin::Request(origin), info, volume_id, subject);
         // If this fails, the job repeats it.
         let _ = volumes::execute_volume_action(
             cluster,
@@ -193,17 +224,21 @@ impl Backups {
     fn add_job(
         &mut self,
         cluster: &mut Cluster,
-        origin: &RequestOrigin,
+        origin: &BackupOrigin,
         info: JobInfo,
         volume_id: VolumeId,
         subject: Subject,
     ) -> JobInfo {
-        let request_id = origin.request_id.clone();
+        let (request_id, is_scheduled) = match origin {
+            BackupOrigin::Request(origin) => (origin.request_id.clone(), false),
+            BackupOrigin::Schedule(_) => (None, true),
+        };
         let job = JobRecord {
             info: info.clone(),
             volume_id,
             subject,
             request_id,
+            is_scheduled,
             ended_at_ms: None,
             report: None,
         };

@@ -4,12 +4,12 @@ use std::ops::RangeInclusive;
 use std::time::Instant;
 
 use pipevol_api::{
-    ApiError, CreateVolumeRequest, DEFAULT_IO_TIMEOUT_MS, DEFAULT_REPLICA_COUNT, ErrorCode,
-    UpdateVolumeRequest, validate_name,
+    ApiError, CreateVolumeRequest, DEFAULT_IO_TIMEOUT_MS, DEFAULT_REPLICA_COUNT, ErrorCode, Labels,
+    UpdateVolumeRequest, validate_labels, validate_name,
 };
 use pipevol_protocol::{
-    BLOCK_SIZE, DiskId, MAX_REPLICA_COUNT, MAX_SHARD_COUNT, MAX_VOLUME_BYTES, Membership, View,
-    VolumeId,
+    BLOCK_SIZE, DiskId, FeatureLevel, MAX_REPLICA_COUNT, MAX_SHARD_COUNT, MAX_VOLUME_BYTES,
+    Membership, View, VolumeId,
 };
 
 use super::attachment::{attach_view, detach_view, get_attach_outcome};
@@ -21,6 +21,7 @@ use super::salvage::salvage_volume;
 use super::{add_volume, notify_controller, reconfigure_volume, remove_volume};
 use crate::rules::cluster::Cluster;
 use crate::rules::commands::{Outcome, VolumeAction};
+use crate::rules::feature_gate::require_feature_level;
 use crate::rules::records::{CreationOrder, DeletionCause, ReplicaRecord, VolumeRecord};
 use crate::rules::term::Term;
 use crate::rules::write_queue::WriteQueue;
@@ -49,6 +50,7 @@ pub fn create_volume(
         min_replica_count,
         io_timeout_ms: request.io_timeout_ms.unwrap_or(DEFAULT_IO_TIMEOUT_MS),
         failure_domain: request.failure_domain.unwrap_or_default(),
+        labels: merge_labels(cluster, &Labels::new(), &request.labels)?,
         controller: cluster.placement.choose_controller()?,
         ..VolumeRecord::default()
     };
@@ -213,6 +215,7 @@ fn change_settings(
     let replica_count = request.replica_count.unwrap_or(record.replica_count);
     let min_replica_count = request.min_replica_count.unwrap_or(record.min_replica_count);
     validate_min_replica_count(min_replica_count, replica_count)?;
+    let labels = merge_labels(cluster, &record.labels, &request.labels)?;
     cluster.placement.require_resize_capacity(
         &cluster.disks,
         record,
@@ -229,7 +232,7 @@ fn change_settings(
     }
     reconfigure_volume(cluster, now, id, |record| {
         (record.size_bytes, record.replica_count) = (size_bytes, replica_count);
-        record.min_replica_count = min_replica_count;
+        (record.min_replica_count, record.labels) = (min_replica_count, labels);
         record.io_timeout_ms = request.io_timeout_ms.unwrap_or(record.io_timeout_ms);
         update_limit(&mut record.limits.max_iops, request.max_iops);
         update_limit(&mut record.limits.max_bandwidth_bytes, request.max_bandwidth_bytes);
@@ -265,6 +268,16 @@ fn delete_volume(cluster: &mut Cluster, now: Instant, id: VolumeId) -> Result<()
     recovery::cancel_recovery(cluster, now, id);
     disks.into_iter().for_each(|disk| tombstones::create_tombstone(cluster, now, disk, id, cause));
     Ok(())
+}
+
+/// An empty value in `changes` removes its label.
+fn merge_labels(cluster: &Cluster, labels: &Labels, changes: &Labels) -> Result<Labels, ApiError> {
+    if !changes.is_empty() {
+        require_feature_level(cluster, FeatureLevel::V6, "label a volume")?;
+    }
+    let mut merged = Labels::from_iter(labels.clone().into_iter().chain(changes.clone()));
+    merged.retain(|_, value| !value.is_empty());
+    validate_labels(&merged).map(|()| merged)
 }
 
 fn round_size(size_bytes: u64) -> u64 {
