@@ -3,6 +3,7 @@
 import concurrent.futures
 import contextlib
 import dataclasses
+import itertools
 import os
 import signal
 import tempfile
@@ -10,7 +11,7 @@ import tomllib
 from pathlib import Path
 
 from fleet_test.etcd import EtcdCluster
-from harness import TemporaryCluster, report_progress, wait_until
+from harness import BackgroundCommand, TemporaryCluster, report_progress, wait_until
 from harness.cluster import create_temporary_directory
 
 from . import disks, store_files
@@ -30,6 +31,8 @@ class Topology:
     disk_size_mib: int | None = None
     # Enables the journal on tmpfs too.
     needs_journal: bool = False
+    # The executable with which the nodes start, until FaultCluster.upgrade_nodes.
+    old_binary: Path | None = None
     # Config keys by role or node.
     settings: dict = dataclasses.field(default_factory=dict)
 
@@ -60,11 +63,14 @@ class FaultCluster(TemporaryCluster):
         self._crashed_nodes = set()
         self._restart_records = []
         self._is_configured = False
+        self._new_binary = Path(options.binary).resolve()
+        self.old_nodes = set(self.nodes if topology.old_binary else ())
         self._resources = contextlib.ExitStack()
         arguments = ["--fault-injection", "--nodes", len(self.replicas)]
         arguments += ["--controllers", len(self.controllers), "--managers", len(self.managers)]
         arguments += ["--encrypt-loopback"] * topology.uses_tls
-        super().__init__(options.binary, options.data_dir, arguments, options.settings, log_directory)
+        binary = topology.old_binary or options.binary
+        super().__init__(binary, options.data_dir, arguments, options.settings, log_directory)
 
     def __enter__(self):
         with self._resources:
@@ -119,8 +125,29 @@ class FaultCluster(TemporaryCluster):
             self._configure_nodes()
         report_progress(f"start {' '.join(names) or 'all nodes'}")
         self.list_crashed_nodes()
-        super().start_nodes(*names)
+        # `up` runs each node from its own executable. The managers start first, the controllers last.
+        ordered_names = self.managers + self.replicas + self.controllers
+        ordered_names = [name for name in ordered_names if name in names or not names]
+        for binary, group in itertools.groupby(ordered_names, self.get_node_binary):
+            self.binary = binary
+            super().start_nodes(*group)
+        self.binary = self.get_node_binary(self.managers[0])
         self._started_nodes = set(self._get_node_pids())
+
+    def spawn_node(self, name, timeout_s):
+        """Starts one node during other faults, which can prevent its registration."""
+        report_progress(f"start {name}")
+        arguments = "up", "--data-dir", self.directory, "--detach", "--only", name
+        with BackgroundCommand([self.get_node_binary(name), *arguments]) as command:
+            command.wait_for_output(timeout_s)
+
+    def upgrade_nodes(self, *names):
+        """Takes effect at each node's next start."""
+        report_progress(f"upgrade {' '.join(names)}")
+        self.old_nodes -= set(names)
+
+    def get_node_binary(self, name):
+        return self.topology.old_binary if name in self.old_nodes else self._new_binary
 
     def signal_nodes(self, signal_number, *names):
         report_progress(f"{signal_number.name} {' '.join(names)}")

@@ -1,5 +1,6 @@
 """The registry of episodes, and the context in which one runs."""
 
+import collections
 import contextlib
 import dataclasses
 import random
@@ -55,6 +56,8 @@ class Context(contextlib.ExitStack):
         self.cluster = None
         # All histories are checked. The final checks skip a volume without URIs.
         self.volumes = []
+        # How often each mechanism that an episode aims at was entered.
+        self.mechanism_counts = collections.Counter()
         self._options = options
         self._output_directory = output_directory
 
@@ -67,7 +70,7 @@ class Context(contextlib.ExitStack):
 
     def create_volume(self, *create_arguments, size_mib=8, shard_count=None, uses_tcp=None):
         """Returns a volume that is attached on controller-1, written in full and flushed."""
-        volume = self._add_volume()
+        volume = self.add_volume()
         shard_count = shard_count or self.generator.randint(1, 3)
         size = f"{size_mib}M"
         volume.run_command("create", "--size", size, "--shards", shard_count, *create_arguments)
@@ -80,7 +83,7 @@ class Context(contextlib.ExitStack):
         return volume
 
     def clone_volume(self, source, snapshot_name):
-        clone = self._add_volume(source.read_snapshot(snapshot_name))
+        clone = self.add_volume(source.read_snapshot(snapshot_name))
         self.cluster.run_logged_command("volume", "clone", snapshot_name, clone.name)
         clone.attach_export()
         return clone
@@ -103,6 +106,9 @@ class Context(contextlib.ExitStack):
 
             volume.wait_for_recovery(is_evicted, f"has members {remaining} without {node}")
 
+    def count_mechanism(self, name, count=1):
+        self.mechanism_counts[name] += count
+
     def draw_boolean(self, probability=0.5):
         return self.generator.random() < probability
 
@@ -112,7 +118,8 @@ class Context(contextlib.ExitStack):
     def shuffle_items(self, items):
         return self.generator.sample(items, len(items))
 
-    def _add_volume(self, initial_image=()):
+    def add_volume(self, initial_image=()):
+        """Returns the record of a volume that the caller creates."""
         name = f"v{len(self.volumes) + 1}"
         self.volumes.append(RecordedVolume(self.cluster, name, self.generator, initial_image))
         return self.volumes[-1]

@@ -15,6 +15,7 @@ from harness import HarnessError, exit_on_stop_signals, report_progress
 from .episode import Context
 from .episodes import EPISODES
 from .final_checks import find_crashes, run_final_checks
+from .mechanisms import count_logged_mechanisms
 from .promises import Violation
 from .runner import JOB_FILE, RESULT_FILE, Result
 
@@ -27,7 +28,7 @@ def run_episode(options, name, seed, output_directory):
     with Context(options, seed, output_directory) as context:
         try:
             EPISODES[name].function(context)
-            run_final_checks(context.cluster, [item for item in context.volumes if item.uris])
+            run_final_checks(context)
         except Violation as violation:
             traceback.print_exc()
             violations.append(violation)
@@ -37,6 +38,8 @@ def run_episode(options, name, seed, output_directory):
             result.error = f"{type(error).__name__}: {error}"
         if context.cluster:
             violations += find_crashes(context.cluster)
+            counts = context.mechanism_counts | count_logged_mechanisms(context.cluster)
+            result.mechanism_counts = dict(counts)
             if violations or result.error:
                 log_cluster_state(context.cluster)
     for volume in context.volumes:

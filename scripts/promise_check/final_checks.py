@@ -2,17 +2,20 @@
 
 from harness import HarnessError, report_progress
 
+from .diff_checker import check_snapshot_diffs
 from .history_checker import check_equal_images
 from .promises import Promise, Violation
 
 
-def run_final_checks(cluster, volumes):
+def run_final_checks(context):
+    cluster, volumes = context.cluster, [item for item in context.volumes if item.uris]
     report_progress("final checks")
     cluster.end_faults()
     images, members = {}, {}
     for volume in volumes:
         volume.wait_until_healthy()
         images[volume] = read_contents(volume, Promise.NO_ERROR)
+        check_snapshot_diffs(context, volume)
         try:
             volume.run_command("verify")
         except HarnessError as error:

@@ -30,6 +30,7 @@ class Result:
     request_count: int = 0
     # By the name of the promise.
     violation_counts: dict = dataclasses.field(default_factory=dict)
+    mechanism_counts: dict = dataclasses.field(default_factory=dict)
     examples: list = dataclasses.field(default_factory=list)
     # A step that failed or timed out. The cause can be in the product or in the episode.
     error: str | None = None
@@ -114,6 +115,13 @@ def print_summary(results):
         failure_count = sum(promise.name in result.violation_counts for _, result in results)
         rows.append((promise.name, run_count, failure_count))
     print("\n" + format_table(("Promise", "Episodes", "With a violation"), rows))
+    counts = [result.mechanism_counts for _, result in results]
+    rows = [
+        (name, sum(bool(item.get(name)) for item in counts), sum(item.get(name, 0) for item in counts))
+        for name in sorted(set().union(*counts))
+    ]
+    if rows:
+        print("\n" + format_table(("Mechanism", "Episodes", "Times"), rows))
     passed_count = sum(result.has_passed() for _, result in results)
     request_count = sum(result.request_count for _, result in results)
     print(f"\n{passed_count} of {len(results)} episodes passed, with {request_count:,} requests")

@@ -2,6 +2,7 @@
 
 from ..episode import EPISODES
 from . import (
+    backups,
     clients,
     damage,
     disk_loss,
@@ -9,16 +10,19 @@ from . import (
     failed_exports,
     metadata,
     overload,
+    planned_stops,
     processes,
     random_faults,
     snapshots,
     space,
     staging,
     store_metadata,
+    upgrades,
 )
 
 __all__ = [
     "EPISODES",
+    "backups",
     "clients",
     "damage",
     "disk_loss",
@@ -26,10 +30,12 @@ __all__ = [
     "failed_exports",
     "metadata",
     "overload",
+    "planned_stops",
     "processes",
     "random_faults",
     "snapshots",
     "space",
     "staging",
     "store_metadata",
+    "upgrades",
 ]

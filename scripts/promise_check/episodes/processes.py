@@ -6,7 +6,7 @@ import time
 
 from ..episode import register_episode
 from ..history import Kind, Operation, Outcome
-from ..promises import Promise
+from ..promises import Promise, require_condition
 from ..sectors import SECTORS_PER_MIB, get_block_sectors
 
 
@@ -153,9 +153,13 @@ def force_attach_elsewhere(context):
             volume.probe_blocks(Kind.WRITE)
             for block_index in range(32):
                 old_connection.submit_operation(Operation(Kind.READ, get_block_sectors(block_index)))
+            # It would not cover the successor's writes, which were acknowledged before it.
+            old_connection.submit_operation(flush := Operation(Kind.FLUSH))
             old_connection.transfer_bytes()
             cluster.resume_nodes(*isolated_nodes)
             old_connection.wait_for_replies()
+            message = f"the deposed controller has answered a flush: {flush}"
+            require_condition(flush.outcome is not Outcome.OK, Promise.DURABLE, message)
         with volume.start_workload(connection_count=8, connection_lifetime_s=1):
             volume.wait_for_requests(3000)
             cluster.network.heal_partitions()

@@ -56,8 +56,7 @@ class FaultMixer:
         node = self._select_node()
         self._cluster.kill_nodes(node)
         with tolerate_command_failure():
-            arguments = "--data-dir", self._cluster.directory, "--detach", "--only", node
-            self._cluster.run_logged_command("up", *arguments, timeout_s=COMMAND_TIMEOUT_S)
+            self._cluster.spawn_node(node, COMMAND_TIMEOUT_S)
 
     def _pause_node(self):
         self._cluster.pause_nodes(self._select_node())
@@ -118,15 +117,16 @@ def supersede_forced_attaches(volume):
             raise
 
 
-def run_random_rounds(context, uses_etcd):
+def run_random_rounds(context, prepare_round=lambda: None, **topology_fields):
     replica_count = context.generator.choice((3, 3, 4))
     context.start_cluster(
-        replica_count=replica_count, controller_count=2, uses_proxies=True, uses_etcd=uses_etcd
+        replica_count=replica_count, controller_count=2, uses_proxies=True, **topology_fields
     )
     for _ in range(context.generator.choice((1, 1, 2))):
         context.create_volume(uses_tcp=False)
     mixer = FaultMixer(context)
     for _ in range(ROUND_COUNT):
+        prepare_round()
         with contextlib.ExitStack() as workloads:
             for volume in context.volumes:
                 # No round lasts as long as the I/O timeout, so no request may fail.

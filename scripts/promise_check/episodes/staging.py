@@ -3,18 +3,22 @@
 import os
 import time
 
-from harness import HarnessError, report_progress
+from harness import HarnessError, report_progress, wait_until
 
 from .. import store_files
 from ..disks import flip_bits
 from ..episode import register_episode
 from ..history import Kind, Operation, Outcome
 from ..promises import Promise
-from ..sectors import SECTORS_PER_BLOCK, get_block_sectors
+from ..sectors import SECTOR_SIZE, SECTORS_PER_BLOCK, SECTORS_PER_MIB, get_block_sectors
+from ..volume import cover_export
 from .damage import damage_versions, repair_damage
 
 STAGED_WRITE_COUNT = 96
 STAGING_DURATION_S = 0.5
+IDLE_RING_BYTES = 8 << 20
+BACKLOG_VOLUME_MIB = 64
+BACKLOG_WRITE_SECTOR_COUNT = 128
 
 
 def get_ring_file(cluster, node):
@@ -78,6 +82,44 @@ def replay_staging_rings(context):
                     cluster.kill_nodes("controller-1", *cluster.replicas)
                 cluster.start_nodes()
             volume.read_image(Promise.STAGED_WRITES)
+
+
+@register_episode(Promise.STAGED_WRITES, weight=2)
+def replay_grown_staging_rings(context):
+    """Kills every process with a backlog that exceeds the rings' idle size. One ring must suffice."""
+    settings = {"replica.staging_bytes": IDLE_RING_BYTES}
+    cluster = context.start_cluster(settings=settings)
+    volume = context.create_volume(size_mib=BACKLOG_VOLUME_MIB, shard_count=1)
+    with volume.permit_outcomes(Outcome.DISCONNECTED), volume.wait_for_connection() as connection:
+
+        def grow_rings():
+            connection.execute_operations(cover_export(connection, Kind.WRITE))
+            sizes = [get_ring_file(cluster, node).stat().st_size for node in cluster.replicas]
+            return min(sizes) > 4 * IDLE_RING_BYTES
+
+        wait_until(grow_rings, "every ring grows", interval_s=0)
+        writes = cover_export(connection, Kind.WRITE, BACKLOG_WRITE_SECTOR_COUNT)
+        cluster.hold_disk_operations(cluster.replicas)
+        for write in context.shuffle_items(writes):
+            connection.submit_operation(write)
+        deadline = time.monotonic() + STAGING_DURATION_S
+        while connection.pending and time.monotonic() < deadline:
+            connection.transfer_bytes()
+        cluster.pause_nodes("controller-1", *cluster.replicas)
+        members = volume.list_members()
+        cluster.kill_nodes("controller-1", *cluster.replicas)
+        connection.wait_for_replies()
+    staged_sectors = sum(len(write.sectors) for write in writes if write.outcome is Outcome.OK)
+    report_progress(f"{staged_sectors // SECTORS_PER_MIB} MiB acknowledged by {members}")
+    context.count_mechanism("backlog above the idle ring", staged_sectors * SECTOR_SIZE > IDLE_RING_BYTES)
+    lose_data = context.generator.choice((cluster.wipe_disks, cluster.halt_hosts))
+    lose_data(*list_dispensable_replicas(context, members))
+    if context.draw_boolean():
+        cluster.start_nodes()
+        time.sleep(context.generator.uniform(0, 0.1))
+        cluster.kill_nodes("controller-1", *cluster.replicas)
+    cluster.start_nodes()
+    volume.read_image(Promise.STAGED_WRITES)
 
 
 @register_episode(Promise.STAGED_WRITES, weight=2)

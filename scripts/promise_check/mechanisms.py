@@ -1,0 +1,20 @@
+"""Counts from the nodes' logs how often an episode's load and faults entered each mechanism."""
+
+import collections
+
+from .cluster import FaultCluster
+
+LOG_TEXTS = {
+    "eviction": "was evicted because",
+    "eviction of a stopping node": "evicted because its node is stopping",
+}
+
+
+def count_logged_mechanisms(cluster: FaultCluster) -> collections.Counter[str]:
+    # A manager repeats the events of the other nodes.
+    paths = [
+        cluster.directory / "nodes" / name / "log" for name in cluster.controllers + cluster.replicas
+    ]
+    logs = [path.read_text(errors="replace") for path in paths if path.exists()]
+    counts = {name: sum(log.count(text) for log in logs) for name, text in LOG_TEXTS.items()}
+    return collections.Counter(counts)
