@@ -63,3 +63,13 @@ leadership sooner than a standby's next poll, so the test now checks between the
 fio verified random writes through a reconnecting `qemu-nbd`, while a local cluster with TLS rolled from 0.5.0 in the runbook's order, by SIGTERM and a start
 from the new executable. There was no systemd. In one run on an overloaded 32-core VM, fio saw no error in 60,416 writes and `volume verify` passed. The longest request was
 58 ms during the restarts of the manager and the replica nodes, and 1,008 ms during that of the controller. The feature level was 6 within 1.5 s of the last start.
+
+## Fields that an old leader drops
+
+A leader of 0.5.0 drops three fields from a record that it rewrites. A model that did not write them traced each through the source. None needs a change.
+
+| Field | Effect | Verdict |
+|---|---|---|
+| `host_generation` | It returns to 0, so the next new leader takes every replica node's stored host for current. A host that differs is marked as untracked until all have reported. | Safe. The generation then jumps above the reported one. |
+| `lock_id` | A copy of the controller's host at the same address is taken for a restart, until the controller has registered with a new leader. | This is the behavior of 0.5.0, which that leader has anyway. In the documented order, no controller sends the field before every manager keeps it. |
+| `creation_epoch` | The snapshot's identity changes, so a paged diff is refused once. | Safe. Backups need feature level 6, at which no old leader remains, so no base is lost. |

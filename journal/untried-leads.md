@@ -78,11 +78,7 @@ Models that tested the product had no time for these. They come from reading unl
 
 These are from [a review of the new mechanisms](test-changes-0.6.md#the-new-mechanisms).
 
-- ext4 skips the device flush of an `fdatasync` if the inode's last transaction is not yet committed, and compares 32-bit transaction ids for that. The file
-  behind the shared flush never changes, so after 2^31 commits in one process its id looks like a future one. That is 25 days at 1,000 commits/s. Kernels with the
-  `WARN_ON_ONCE` in `jbd2_trans_will_send_data_barrier` still flush. The overwritten marker files of 0.5.0 had the same exposure. Changing the file's size once a day would end it.
-- With an external ext4 journal, a shared flush may miss the data device while the transaction that created that file is still open, on kernels without the same change.
-  One sync at its creation would end it.
+- On older kernels, the `fdatasync` of any ext4 file that was only overwritten for 2^31 journal commits [flushes nothing](bugs/ext4-transaction-id-wraps.md#what-remains).
 - ext4 buffers a direct write if it cannot evict the file's cached pages, as while another program reads a segment. A failure of that writeback
   may reach only the file's own next `fdatasync`, which a shared flush skips.
 - The device's `write_cache` and `fua` settings are read once. A later change should cost only speed.
@@ -91,7 +87,6 @@ These are from [a review of the new mechanisms](test-changes-0.6.md#the-new-mech
   the stop may end unsynced more often.
 - The empty trim of an eviction counts as a write in `volume accept-loss`, and may keep a replica that has no other further write.
 - A restore counts progress in whole regions of 1 GiB. If one takes over two minutes, a single transient error in the first region fails the job.
-- While versions are mixed, a leader of 0.5.0 drops `host_generation`, `lock_id` and `creation_epoch` from a record that it rewrites. Nobody has checked that each then errs to the safe side.
 - The simulator's nodes of the previous release run the current store and controller, so only the upgrade tests show what 0.5.0 does with a new kind of request.
 
 ## Not tested

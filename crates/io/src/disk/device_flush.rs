@@ -8,7 +8,7 @@ use std::fs::File;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use pipevol_files::DirectoryHandle;
 use pipevol_store::disk::FileId;
@@ -20,9 +20,11 @@ use super::queue::PendingRequest;
 use crate::event_loop::{Mailbox, Task, Turn};
 
 const EXT4_MAGIC: u32 = 0xef53;
+/// Far less than the time that 2^31 journal commits take. See [`FlushTask::renew_proxy_if_due`].
+const PROXY_RENEWAL_INTERVAL: Duration = Duration::from_secs(3600);
 
 pub(super) struct DeviceFlush {
-    /// Empty and unnamed, so its sync waits for nothing but the device.
+    /// Unnamed and without data, so its sync waits for nothing but the device.
     proxy: File,
     pub device: (u32, u32),
     ticket_count: AtomicUsize,
@@ -38,6 +40,7 @@ pub(super) struct Waiter {
 pub(super) struct FlushTask {
     flush: Arc<DeviceFlush>,
     waiters: Vec<Waiter>,
+    renewed_at: Option<Instant>,
 }
 
 #[derive(Clone)]
@@ -67,7 +70,25 @@ impl DeviceFlush {
 
 impl FlushTask {
     pub fn new(flush: Arc<DeviceFlush>) -> Self {
-        Self { flush, waiters: Vec::new() }
+        Self { flush, waiters: Vec::new(), renewed_at: None }
+    }
+
+    fn flush_device(&mut self, now: Instant) -> io::Result<()> {
+        self.renew_proxy_if_due(now)?;
+        self.flush.proxy.sync_data()
+    }
+
+    /// ext4 leaves the flush to the inode's last transaction if that seems uncommitted. Its id has 32 bits, so
+    /// it seems so again after 2^31 commits, and older kernels then flush nothing. A new size gives the inode a new
+    /// transaction. That is committed here, because its commit may flush only an external journal.
+    fn renew_proxy_if_due(&mut self, now: Instant) -> io::Result<()> {
+        if self.renewed_at.is_none_or(|time| time + PROXY_RENEWAL_INTERVAL <= now) {
+            let proxy = &self.flush.proxy;
+            proxy.set_len(proxy.metadata()?.len() ^ 1)?;
+            proxy.sync_data()?;
+            self.renewed_at = Some(now);
+        }
+        Ok(())
     }
 }
 
@@ -80,7 +101,7 @@ impl Task for FlushTask {
 
     fn run_turn(&mut self) -> Turn {
         if !self.waiters.is_empty() && self.flush.ticket_count.load(Ordering::SeqCst) == 0 {
-            let result = self.flush.proxy.sync_data();
+            let result = self.flush_device(Instant::now());
             for Waiter { request, id, file } in self.waiters.drain(..) {
                 request.finish_sync(id, file.record_sync_result(clone_result(&result)));
             }
@@ -121,4 +142,21 @@ fn read_queue_setting((major, minor): (u32, u32), name: &str) -> io::Result<Stri
 fn clone_result(result: &io::Result<()>) -> io::Result<()> {
     let Err(error) = result else { return Ok(()) };
     Err(error.raw_os_error().map_or_else(|| error.kind().into(), io::Error::from_raw_os_error))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn proxy_changes_its_size_at_the_first_flush_and_once_in_each_interval() {
+        let proxy = tempfile::tempfile().unwrap();
+        let flush = Arc::new(DeviceFlush { proxy, device: (0, 0), ticket_count: 0.into() });
+        let (mut task, start) = (FlushTask::new(flush.clone()), Instant::now());
+        let sizes = [0, 1, 2, 3, 4].map(|index| {
+            task.flush_device(start + PROXY_RENEWAL_INTERVAL / 2 * index).unwrap();
+            flush.proxy.metadata().unwrap().len()
+        });
+        assert_eq!(sizes, [1, 1, 0, 0, 1]);
+    }
 }
