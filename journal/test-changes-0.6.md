@@ -56,3 +56,11 @@ Its suspicions are among the [untried leads](untried-leads.md#the-mechanisms-of-
 | A stopping replica | All members stop together | It stays a required member until its eviction is committed, and a stopping member counts as no survivor. |
 | The removal barrier | The order of the record copy and the trim, also after a reconnect, and 0.5.0's validation of an empty trim | The copy comes first, and 0.5.0 accepts the trim. |
 | Deletion of backups | Pins, roots, overlapping collections, and a repacked object under a restore | A repacked object keeps every block of each root, and a directory target syncs its writes. |
+
+## Later changes
+
+Another model, which wrote none of them, read 9217852 and each later commit that changes a test's or a checker's limits.
+
+| Change | Verdict |
+|---|---|
+| 9217852 raises the simulator's writeback window from 32 to 1,024 blocks | **Looser.** It changed the workload so that `takeover_keeps_members_whose_disks_are_equally_slow` passed again, and no seed then filled that window. The store's crash tests gained a window of 4 blocks, which is stricter. A third of the seeds now use 32 again. The known issue now gives the limit that the commit measured, which is 1 s and not 2 s. |

@@ -88,6 +88,9 @@ fn generate_cluster(random: &mut Random, replica_count: usize) -> ClusterConfig 
     store_tuning.uses_journal = random.random_ratio(3, 4);
     store_tuning.spare_slots = random.choose_value(&[4, 16, 64]);
     let seed: u64 = random.random();
+    if seed.is_multiple_of(3) {
+        store_tuning.writeback_window_blocks = 32;
+    }
     let mut config = ClusterConfig {
         seed,
         has_staging_rings,

@@ -33,7 +33,7 @@ pub struct StoreTuning {
     pub(crate) writeback_delay: Duration,
     /// A group is submitted only while fewer of the store's writes and blocks than these are in flight.
     pub(crate) writeback_window: u64,
-    pub(crate) writeback_window_blocks: u64,
+    pub writeback_window_blocks: u64,
     /// The acknowledged blocks that wait for a device which cannot keep up. Each flush waits for them.
     pub(crate) short_backlog_blocks: u64,
     /// The capacity of the first segments. It doubles after every 16 segments.
