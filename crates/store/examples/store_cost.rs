@@ -5,7 +5,6 @@
 
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use pipevol_protocol::*;
 use pipevol_store::disk::{DiskOperation, DiskOutput, DiskRequest, DiskResult, FileKind};
 use pipevol_store::memory_disk::MemoryDisk;
@@ -62,18 +61,20 @@ impl Bench {
     }
 
     fn execute_request(&mut self, request: DiskRequest) -> DiskResult {
-        let (file, counter, length) = match &request.operation {
+        let (file, counter, (run_count, length)) = match &request.operation {
             DiskOperation::Read { file, length, .. } => {
-                (file, Some(&mut self.totals.reads), *length)
+                (file, Some(&mut self.totals.reads), (1, *length))
             }
-            DiskOperation::Write { file, buffers, .. } => {
-                (file, Some(&mut self.totals.writes), buffers.iter().map(Bytes::len).sum())
+            DiskOperation::Write { file, .. } | DiskOperation::WriteRuns { file, .. } => {
+                let run_count = request.operation.list_writes().len();
+                let counts = (run_count, request.operation.count_written_bytes());
+                (file, Some(&mut self.totals.writes), counts)
             }
-            DiskOperation::Sync { file } => (file, None, 0),
+            DiskOperation::Sync { file } => (file, None, (0, 0)),
             _ => return self.disk.execute_request(KEY.shard, request),
         };
         if let Some(counter) = counter {
-            counter[file.kind as usize].0 += 1;
+            counter[file.kind as usize].0 += run_count as u64;
             counter[file.kind as usize].1 += length as u64;
         }
         match (file.kind, &request.operation) {

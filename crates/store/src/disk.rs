@@ -4,12 +4,15 @@
 //! crash. It survives power loss only once a sync that started after its completion has completed:
 //! `Sync` for file contents and length, `SyncDirectory` for names.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use pipevol_protocol::{VolumeId, define_counter};
 use smallvec::SmallVec;
 
 use crate::journal::request::JournalOperation;
 use crate::journal::{JournalRequest, JournalTail};
+pub use crate::run_list::RunList;
 
 define_counter! {
     /// Matches a completion to its request, within one open store.
@@ -103,6 +106,11 @@ pub enum DiskOperation {
         offset: u64,
         buffers: SmallVec<[Bytes; 1]>,
     },
+    /// A concurrent `Write` of each run. After a failure, any of them may have taken effect.
+    WriteRuns {
+        file: FileId,
+        runs: Arc<RunList>,
+    },
     /// As `Write`, and the bytes survive power loss once it has succeeded.
     WriteDurably {
         file: FileId,
@@ -153,9 +161,39 @@ impl DiskOperation {
     pub fn get_created_file(&self) -> Option<FileId> {
         match self {
             Self::Write { file, .. }
+            | Self::WriteRuns { file, .. }
             | Self::WriteDurably { file, .. }
             | Self::Allocate { file, .. } => Some(*file),
             _ => None,
+        }
+    }
+
+    /// The file of a `Write` or a `WriteRuns`.
+    pub fn get_written_file(&self) -> Option<FileId> {
+        match self {
+            Self::Write { file, .. } | Self::WriteRuns { file, .. } => Some(*file),
+            _ => None,
+        }
+    }
+
+    /// The offset and the contents of each range that this operation writes.
+    pub fn list_writes(&self) -> Vec<(u64, SmallVec<[Bytes; 1]>)> {
+        match self {
+            Self::Write { offset, buffers, .. } | Self::WriteDurably { offset, buffers, .. } => {
+                vec![(*offset, buffers.clone())]
+            }
+            Self::WriteRuns { runs, .. } => runs.iter_buffers().collect(),
+            _ => Vec::new(),
+        }
+    }
+
+    pub fn count_written_bytes(&self) -> usize {
+        match self {
+            Self::Write { buffers, .. } | Self::WriteDurably { buffers, .. } => {
+                buffers.iter().map(Bytes::len).sum()
+            }
+            Self::WriteRuns { runs, .. } => runs.count_bytes(),
+            _ => 0,
         }
     }
 

@@ -31,6 +31,7 @@ mod pacing;
 mod query;
 mod recovery;
 mod restoration;
+mod run_list;
 mod scheduler;
 mod slot;
 mod space;

@@ -31,7 +31,7 @@ pub struct StoreTuning {
     /// Their records follow after this many blocks, or after the delay, which frees the staging ring.
     pub(crate) record_writeback_blocks: u64,
     pub(crate) writeback_delay: Duration,
-    /// A group is submitted only while fewer of the store's writes and blocks than these are in flight.
+    /// A group is submitted only while fewer of the store's runs and blocks than these are in flight.
     pub(crate) writeback_window: u64,
     pub writeback_window_blocks: u64,
     /// The acknowledged blocks that wait for a device which cannot keep up. Each flush waits for them.

@@ -5,7 +5,7 @@
 use std::fs::File;
 use std::io::{self, IoSlice};
 use std::num::NonZeroU64;
-use std::ops::Range;
+use std::ops::{Deref, Range};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::path::Path;
 use std::sync::Mutex;
@@ -124,7 +124,7 @@ impl OpenFile {
         Ok(())
     }
 
-    pub fn write_all(&self, offset: u64, buffers: &[Bytes]) -> io::Result<()> {
+    pub fn write_all(&self, offset: u64, buffers: &[impl Deref<Target = [u8]>]) -> io::Result<()> {
         let end = offset + buffers.iter().map(|buffer| buffer.len() as u64).sum::<u64>();
         if !self.needs_preallocation(end) {
             return self.write_range(offset..end, buffers);
@@ -139,9 +139,9 @@ impl OpenFile {
     fn write_range(
         &self,
         Range { start: mut offset, end }: Range<u64>,
-        buffers: &[Bytes],
+        buffers: &[impl Deref<Target = [u8]>],
     ) -> io::Result<()> {
-        let mut slices = SmallVec::<[IoSlice<'_>; MAX_IO_SLICES]>::new();
+        let mut slices = SmallVec::<[IoSlice<'_>; 8]>::new();
         slices.extend(buffers.iter().map(|buffer| IoSlice::new(buffer)));
         let mut unwritten = &mut slices[..];
         while offset < end {

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 use std::io;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::task::Waker;
 use std::time::Instant;
 
@@ -17,11 +17,11 @@ use super::faults::{ActiveFaults, FaultInjector};
 use super::file::OpenFile;
 use super::journal_task::JournalMessage;
 use super::request_timer::RequestTimer;
-use super::ring::RingTransfer;
+use super::ring::{RingMessage, RingTransfer};
 use super::store_files::StoreFiles;
 use super::tasks::DiskTasks;
-use super::transfer::Transfer;
-use super::write_task::WriteTaskHandle;
+use super::transfer::{RunsWrite, Transfer};
+use super::write_task::{WriteMessage, WriteTaskHandle};
 use super::{Disk, DiskEngine};
 use crate::{Context, lock_mutex};
 
@@ -34,10 +34,8 @@ pub struct DiskQueue {
     engine: DiskEngine,
     tasks: DiskTasks,
     /// The transfers of this turn.
-    ring_batch: Vec<RingTransfer>,
+    ring_batch: Vec<RingMessage>,
     write_task: Option<WriteTaskHandle>,
-    /// For the data writes among them, which a store needs only together.
-    group_waker: Option<Arc<GroupWaker>>,
     /// Requests that an injected fault holds, with their submission times. The second queue has the syncs.
     held: [VecDeque<(Instant, DiskRequest)>; 2],
     drained: Vec<(DiskRequestId, DiskResult)>,
@@ -58,15 +56,19 @@ pub(super) struct PendingRequest {
     pub volume: VolumeId,
     is_completed: bool,
     pub flush_ticket: Option<FlushTicket>,
-    group_waker: Option<Arc<GroupWaker>>,
+    /// Present if this is one run of a larger request.
+    whole: Option<Arc<SplitRequest>>,
 }
 
-/// Wakes the task once, after the last request that shares it.
-struct GroupWaker(Waker);
+/// Completes its request after the last of its parts, with the first error among them.
+struct SplitRequest {
+    request: PendingRequest,
+    error: OnceLock<DiskError>,
+}
 
-impl Drop for GroupWaker {
+impl Drop for SplitRequest {
     fn drop(&mut self) {
-        self.0.wake_by_ref();
+        self.request.deliver_result(self.error.take().map_or(Ok(DiskOutput::Done), Err));
     }
 }
 
@@ -104,7 +106,6 @@ impl DiskQueue {
             tasks,
             ring_batch: Vec::new(),
             write_task: None,
-            group_waker: None,
             held: Default::default(),
             drained: Vec::new(),
             timer: RequestTimer::default(),
@@ -139,7 +140,6 @@ impl DiskQueue {
     }
 
     pub fn finish_turn(&mut self) {
-        self.group_waker = None;
         self.write_task.iter_mut().for_each(WriteTaskHandle::send_batch);
         if let Some(ring) = &self.tasks.ring {
             ring.send_batch(&mut self.ring_batch);
@@ -228,6 +228,9 @@ impl DiskQueue {
                 let transfer = Transfer::for_write(file, offset, buffers);
                 return self.start_transfer(id, volume, Transfer { creates_file, ..transfer });
             }
+            DiskOperation::WriteRuns { file, runs } => {
+                return self.start_runs(id, volume, RunsWrite { file, runs, creates_file });
+            }
             DiskOperation::WriteDurably { file, offset, buffers } => {
                 let transfer = Transfer::for_durable_write(file, offset, buffers);
                 return self.start_transfer(id, volume, Transfer { creates_file, ..transfer });
@@ -289,13 +292,33 @@ impl DiskQueue {
             volume,
             is_completed: false,
             flush_ticket: None,
-            group_waker: None,
+            whole: None,
         }
     }
 
-    fn share_group_waker(&mut self) -> Arc<GroupWaker> {
-        let create_waker = || Arc::new(GroupWaker(self.shared.waker.clone()));
-        self.group_waker.get_or_insert_with(create_waker).clone()
+    /// The store's task does no work for each run, except where it writes to memory itself.
+    fn start_runs(&mut self, id: DiskRequestId, volume: VolumeId, write: RunsWrite) {
+        let files = &self.shared.files;
+        if self.write_task.is_some() {
+            return self
+                .offload_write(WriteMessage::Runs(self.create_pending_request(id, volume), write));
+        }
+        let file = files.find_open_file(volume, write.file);
+        if self.engine == DiskEngine::Inline && can_write_inline(files, write.file, file.as_deref())
+        {
+            return self.shared.push_completion(id, files.write_runs(volume, &write));
+        }
+        let request = self.create_pending_request(id, volume);
+        match file.filter(|file| !file.needs_preallocation(write.get_end_offset())) {
+            Some(file) if self.engine == DiskEngine::IoUring => {
+                self.ring_batch.push(RingMessage::Runs(request, file, write));
+            }
+            _ => request.write_runs_on_workers(&write),
+        }
+    }
+
+    fn offload_write(&mut self, message: WriteMessage) {
+        self.write_task.as_mut().expect("the caller has checked it").queue_message(message);
     }
 
     fn start_transfer(&mut self, id: DiskRequestId, volume: VolumeId, mut transfer: Transfer) {
@@ -305,13 +328,9 @@ impl DiskQueue {
         if is_direct || self.engine == DiskEngine::IoUring {
             transfer.prepare_source(is_direct);
         }
-        let is_data_write = transfer.is_write() && transfer.file.kind == FileKind::Segment;
-        if is_data_write && let Some(mut task) = self.write_task.take() {
-            let mut request = self.create_pending_request(id, volume);
-            request.group_waker = Some(self.share_group_waker());
-            task.queue_write(request, transfer);
-            self.write_task = Some(task);
-            return;
+        if self.write_task.is_some() && transfer.is_write() && !transfer.is_durable {
+            let request = self.create_pending_request(id, volume);
+            return self.offload_write(WriteMessage::Transfer(request, transfer));
         }
         let file = files.find_open_file(volume, transfer.file);
         if self.engine == DiskEngine::Inline && !would_block(&transfer, file.as_deref()) {
@@ -326,16 +345,12 @@ impl DiskQueue {
             && let Some(file) = file
             && !(transfer.is_write() && file.needs_preallocation(end))
         {
-            request.group_waker = is_data_write.then(|| self.share_group_waker());
             if transfer.is_durable {
                 request.flush_ticket = self.acquire_flush_ticket();
             }
-            return self.ring_batch.push(RingTransfer {
-                request,
-                file,
-                transfer,
-                name_error: None,
-            });
+            return self
+                .ring_batch
+                .push(RingMessage::Transfer(RingTransfer::new(request, file, transfer)));
         }
         request.transfer_on_worker(transfer);
     }
@@ -344,6 +359,11 @@ impl DiskQueue {
 /// Whether a transfer in memory would wait for the lock of `file`.
 fn would_block(transfer: &Transfer, file: Option<&OpenFile>) -> bool {
     transfer.is_write() && file.is_some_and(OpenFile::is_changing_space)
+}
+
+/// A direct write needs aligned copies, and a change of space holds the lock of the file.
+fn can_write_inline(files: &StoreFiles, id: FileId, file: Option<&OpenFile>) -> bool {
+    !files.is_direct(id) && !file.is_some_and(OpenFile::is_changing_space)
 }
 
 pub(super) fn convert_error(error: &io::Error) -> DiskError {
@@ -387,9 +407,13 @@ impl PendingRequest {
 
     pub fn deliver_result(&mut self, result: DiskResult) {
         self.is_completed = true;
-        lock_mutex(&self.shared.completions).push((self.id, result));
-        if self.group_waker.is_none() {
-            self.shared.waker.wake_by_ref();
+        match (&self.whole, result) {
+            (Some(whole), Err(error)) => _ = whole.error.set(error),
+            (Some(_), Ok(_)) => {}
+            (None, result) => {
+                lock_mutex(&self.shared.completions).push((self.id, result));
+                self.shared.waker.wake_by_ref();
+            }
         }
     }
 
@@ -442,6 +466,42 @@ impl PendingRequest {
         }
         let result = files.execute_transfer(self.volume, transfer);
         self.complete_with(result);
+    }
+
+    pub fn write_runs_in_memory(mut self, write: &RunsWrite) {
+        let files = &self.shared.files;
+        let file = files.find_open_file(self.volume, write.file);
+        if !can_write_inline(files, write.file, file.as_deref()) {
+            return self.write_runs_on_workers(write);
+        }
+        let result = files.write_runs(self.volume, write);
+        self.complete_with(result);
+    }
+
+    /// A device executes the runs concurrently. In memory they would only wait for each other.
+    fn write_runs_on_workers(mut self, write: &RunsWrite) {
+        let disk = self.shared.files.disk.clone();
+        if disk.engine != DiskEngine::Inline || self.shared.files.is_direct(write.file) {
+            return self.split_runs(write).for_each(|(part, run)| part.transfer_on_worker(run));
+        }
+        let write = write.clone();
+        disk.workers.transfers.spawn_job(move || {
+            self.wait_while_stalled(false);
+            let result = self.shared.files.write_runs(self.volume, &write);
+            self.complete_with(result);
+        });
+    }
+
+    /// Returns a part of this request for each run, with a prepared source.
+    pub fn split_runs(self, write: &RunsWrite) -> impl Iterator<Item = (Self, Transfer)> {
+        let (id, volume, is_direct) =
+            (self.id, self.volume, self.shared.files.is_direct(write.file));
+        let whole = Arc::new(SplitRequest { request: self, error: OnceLock::new() });
+        write.iter_transfers().map(move |mut transfer| {
+            transfer.prepare_source(is_direct);
+            let (shared, whole) = (whole.request.shared.clone(), Some(whole.clone()));
+            (Self { shared, id, volume, is_completed: false, flush_ticket: None, whole }, transfer)
+        })
     }
 
     pub fn transfer_on_worker(mut self, transfer: Transfer) {

@@ -60,7 +60,7 @@ impl RequestTimer {
 fn get_stage(operation: &DiskOperation) -> Option<Stage> {
     match operation {
         DiskOperation::Read { .. } => Some(Stage::DeviceRead),
-        DiskOperation::Write { .. } => Some(Stage::DeviceWrite),
+        DiskOperation::Write { .. } | DiskOperation::WriteRuns { .. } => Some(Stage::DeviceWrite),
         DiskOperation::Allocate { .. }
         | DiskOperation::PunchHole { .. }
         | DiskOperation::Remove { .. } => Some(Stage::DeviceAllocation),

@@ -24,7 +24,7 @@ use super::Disk;
 use super::fair_queue::FairQueue;
 use super::file::OpenFile;
 use super::queue::PendingRequest;
-use super::transfer::{Memory, Transfer};
+use super::transfer::{Memory, RunsWrite, Transfer};
 use crate::{Context, Registration, Task, Turn};
 
 /// The completion queue is twice this size, so it cannot overflow.
@@ -59,16 +59,25 @@ pub(super) fn create_io_uring() -> io::Result<IoUring> {
     Ok(uring)
 }
 
+pub(super) enum RingMessage {
+    Transfer(RingTransfer),
+    Runs(PendingRequest, Arc<OpenFile>, RunsWrite),
+}
+
 /// The source of a write must have passed [`Transfer::prepare_source`].
 pub(super) struct RingTransfer {
-    pub request: PendingRequest,
-    pub file: Arc<OpenFile>,
-    pub transfer: Transfer,
+    request: PendingRequest,
+    file: Arc<OpenFile>,
+    transfer: Transfer,
     /// The name of a durable write's file no longer leads to it.
-    pub name_error: Option<io::Error>,
+    name_error: Option<io::Error>,
 }
 
 impl RingTransfer {
+    pub fn new(request: PendingRequest, file: Arc<OpenFile>, transfer: Transfer) -> Self {
+        Self { request, file, transfer, name_error: None }
+    }
+
     fn get_cost(&self) -> usize {
         if self.is_journal_write() { 0 } else { 1 + self.transfer.length / BYTES_PER_COST_UNIT }
     }
@@ -240,12 +249,8 @@ impl RingTask {
             transfer.handle_result(entry.result());
         }
     }
-}
 
-impl Task for RingTask {
-    type Message = RingTransfer;
-
-    fn handle_message(&mut self, now: Instant, message: RingTransfer) {
+    fn queue_transfer(&mut self, now: Instant, message: RingTransfer) {
         if message.is_journal_write() {
             return self.journal_transfers.push_back(message);
         }
@@ -254,6 +259,21 @@ impl Task for RingTask {
             self.shared_until = now + SHARING_DURATION;
         }
         self.other_transfers.push(flow, message, cost);
+    }
+}
+
+impl Task for RingTask {
+    type Message = RingMessage;
+
+    fn handle_message(&mut self, now: Instant, message: RingMessage) {
+        match message {
+            RingMessage::Transfer(transfer) => self.queue_transfer(now, transfer),
+            RingMessage::Runs(request, file, write) => {
+                for (part, run) in request.split_runs(&write) {
+                    self.queue_transfer(now, RingTransfer::new(part, file.clone(), run));
+                }
+            }
+        }
     }
 
     fn run_turn(&mut self) -> Turn {

@@ -12,7 +12,7 @@ use rustix::fs::{AtFlags, OFlags, linkat};
 
 use super::file::OpenFile;
 use super::file_cache::CachedFile;
-use super::transfer::Transfer;
+use super::transfer::{RunsWrite, Transfer};
 use super::{Disk, JOURNAL_DIRECTORY_NAME, ignore_not_found};
 use crate::lock_mutex;
 
@@ -68,6 +68,15 @@ impl StoreFiles {
         result
     }
 
+    pub fn write_runs(&self, volume: VolumeId, write: &RunsWrite) -> io::Result<DiskOutput> {
+        let file = self.open_file(volume, write.file, write.creates_file)?;
+        write
+            .runs
+            .iter_slices()
+            .try_for_each(|(offset, slices)| file.write_all(offset, &slices))?;
+        Ok(DiskOutput::Done)
+    }
+
     pub fn execute_operation(
         &self,
         volume: VolumeId,
@@ -120,7 +129,9 @@ impl StoreFiles {
                 let file = OpenFile::open(&self.disk.directory, path, false, is_direct)?;
                 return file.read_device(offset, length).map(DiskOutput::Data);
             }
-            DiskOperation::Write { .. } | DiskOperation::Journal(_) => {
+            DiskOperation::Write { .. }
+            | DiskOperation::WriteRuns { .. }
+            | DiskOperation::Journal(_) => {
                 unreachable!("the queue routes these")
             }
         }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use super::device_flush::{FlushHandle, FlushTask};
 use super::journal_task::{JournalMessage, JournalTask};
 use super::queue::DiskQueue;
-use super::ring::{RingTask, RingTransfer};
+use super::ring::{RingMessage, RingTask};
 use super::store_files::StoreFiles;
 use super::{Disk, DiskEngine};
 use crate::event_loop::{Context, DedicatedLoop, Mailbox};
@@ -17,9 +17,9 @@ use crate::lock_mutex;
 #[derive(Clone, Default)]
 pub(super) struct DiskTasks {
     event_loops: Vec<DedicatedLoop>,
-    pub ring: Option<Mailbox<RingTransfer>>,
+    pub ring: Option<Mailbox<RingMessage>>,
     /// The journal's own ring, if its loop waits for the device's flushes. No read or write of a store may.
-    journal_ring: Option<Mailbox<RingTransfer>>,
+    journal_ring: Option<Mailbox<RingMessage>>,
     pub flush: Option<FlushHandle>,
     /// Absent in the journal's own queue.
     pub journal: Option<Mailbox<JournalMessage>>,

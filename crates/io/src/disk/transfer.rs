@@ -1,10 +1,11 @@
 //! A read or a write with its memory, ready for any engine.
 
 use std::io::{self, IoSlice};
+use std::sync::Arc;
 
 use bytes::{Buf, Bytes, BytesMut};
 use pipevol_protocol::BLOCK_SIZE;
-use pipevol_store::disk::{DiskOutput, FileId, FileKind};
+use pipevol_store::disk::{DiskOutput, FileId, FileKind, RunList};
 use smallvec::{SmallVec, smallvec};
 
 use super::file::OpenFile;
@@ -21,6 +22,27 @@ pub(super) struct Transfer {
     pub creates_file: bool,
     /// The source's buffers as the `iovec` array of a vectored write in io_uring. Only the kernel reads it.
     pub slices: Vec<IoSlice<'static>>,
+}
+
+/// A [`pipevol_store::disk::DiskOperation::WriteRuns`].
+#[derive(Clone)]
+pub(super) struct RunsWrite {
+    pub file: FileId,
+    pub runs: Arc<RunList>,
+    pub creates_file: bool,
+}
+
+impl RunsWrite {
+    pub fn get_end_offset(&self) -> u64 {
+        self.runs.get_ranges().iter().map(|range| range.end).max().unwrap_or(0)
+    }
+
+    pub fn iter_transfers(&self) -> impl Iterator<Item = Transfer> {
+        self.runs.iter_buffers().map(|(offset, buffers)| Transfer {
+            creates_file: self.creates_file,
+            ..Transfer::for_write(self.file, offset, buffers)
+        })
+    }
 }
 
 pub(super) enum Memory {

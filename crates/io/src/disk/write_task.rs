@@ -1,4 +1,4 @@
-//! A subtask that writes the segments of a busy store to a file system in memory.
+//! A subtask that writes the files of a busy store to a file system in memory.
 //!
 //! Such a write is a copy by the calling thread, and takes a third of a store's CPU time. On a
 //! device, the disk's own event loop submits the writes. See `journal/channels.md`.
@@ -8,13 +8,14 @@ use std::io;
 use std::time::Instant;
 
 use super::queue::PendingRequest;
-use super::transfer::Transfer;
+use super::transfer::{RunsWrite, Transfer};
 use crate::{Context, Mailbox, Task, Turn};
 
 const MAX_BYTES_PER_TURN: usize = 256 << 10;
 
-enum WriteMessage {
-    Write(PendingRequest, Transfer),
+pub(super) enum WriteMessage {
+    Transfer(PendingRequest, Transfer),
+    Runs(PendingRequest, RunsWrite),
     /// Ends the task after its queued writes.
     Exit,
 }
@@ -34,9 +35,13 @@ impl Task for WriteTask {
         let mut written_bytes = 0;
         while written_bytes < MAX_BYTES_PER_TURN {
             match self.messages.pop_front() {
-                Some(WriteMessage::Write(request, transfer)) => {
+                Some(WriteMessage::Transfer(request, transfer)) => {
                     written_bytes += transfer.length;
                     request.transfer_in_memory(transfer);
+                }
+                Some(WriteMessage::Runs(request, write)) => {
+                    written_bytes += write.runs.count_bytes();
+                    request.write_runs_in_memory(&write);
                 }
                 Some(WriteMessage::Exit) => return Turn::Exit,
                 None => return Turn::Wait(None),
@@ -58,8 +63,8 @@ impl WriteTaskHandle {
         Ok(Self { mailbox, batch: Vec::new() })
     }
 
-    pub fn queue_write(&mut self, request: PendingRequest, transfer: Transfer) {
-        self.batch.push(WriteMessage::Write(request, transfer));
+    pub fn queue_message(&mut self, message: WriteMessage) {
+        self.batch.push(message);
     }
 
     pub fn send_batch(&mut self) {

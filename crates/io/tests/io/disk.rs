@@ -5,6 +5,7 @@ use pipevol_io::{DiskEngine, DiskOptions};
 use pipevol_protocol::{BLOCK_SIZE, VolumeId};
 use pipevol_store::disk::{
     DiskError, DiskOperation, DiskOutput, DiskRequest, DiskRequestId, DiskResult, FileId, FileKind,
+    RunList,
 };
 use pipevol_store::memory_disk::MemoryDisk;
 use rand::rngs::SmallRng;
@@ -66,10 +67,19 @@ fn generate_request(random: &mut SmallRng) -> DiskRequest {
         },
         _ => {
             let bytes = build_pattern(random.random_range(0..256), length);
-            let buffers = bytes.chunks(2 * unit_bytes).map(Bytes::copy_from_slice).collect();
-            match random.random_ratio(1, 8) {
-                true => DiskOperation::WriteDurably { file, offset, buffers },
-                false => DiskOperation::Write { file, offset, buffers },
+            let buffers = bytes.chunks(2 * unit_bytes).map(Bytes::copy_from_slice);
+            match random.random_range(0..8) {
+                0 => DiskOperation::WriteDurably { file, offset, buffers: buffers.collect() },
+                1..5 if kind == FileKind::Segment => {
+                    // Runs of up to three blocks, with gaps of one.
+                    let ranges = bytes.chunks(3 * BLOCK_SIZE).zip(0..).map(|(run, index)| {
+                        let start = offset + index * 4 * BLOCK_SIZE as u64;
+                        start..start + run.len() as u64
+                    });
+                    let runs = RunList::new(ranges.collect(), buffers.collect());
+                    DiskOperation::WriteRuns { file, runs: runs.into() }
+                }
+                _ => DiskOperation::Write { file, offset, buffers: buffers.collect() },
             }
         }
     };

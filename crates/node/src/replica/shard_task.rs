@@ -13,7 +13,6 @@ use pipevol_protocol::{
     DiskId, Frame, Message, Request, Response, ShardKey, StageScope, StoreSummary,
 };
 use pipevol_replication::{LinkId, ReplicaAction, ReplicaShard, ReplicaShardConfig};
-use pipevol_store::disk::DiskOperation;
 use tokio::sync::mpsc;
 
 use super::disk_monitor::DiskMonitor;
@@ -171,9 +170,7 @@ impl ShardTask {
         while let Some(action) = self.shard.poll_action(now) {
             match action {
                 ReplicaAction::Disk(request) => {
-                    if let DiskOperation::Write { buffers, .. } = &request.operation {
-                        written_bytes += buffers.iter().map(|buffer| buffer.len()).sum::<usize>();
-                    }
+                    written_bytes += request.operation.count_written_bytes();
                     self.disk_queue.submit_request(now, request);
                 }
                 ReplicaAction::RecordWitness(position) => {

@@ -98,7 +98,10 @@ impl DiskImage {
             (DiskOperation::Allocate { file, .. }, Ok(_)) => {
                 self.deallocated_logs.remove(&(request.key, *file));
             }
-            (DiskOperation::Write { file, .. }, Err(DiskError::NoSpace)) => {
+            (
+                DiskOperation::Write { file, .. } | DiskOperation::WriteRuns { file, .. },
+                Err(DiskError::NoSpace),
+            ) => {
                 let slots = list_written_slots(request);
                 let other_copy = FileId { number: file.number ^ 2, ..*file };
                 self.lacks_deallocated_space |= [*file, other_copy]
@@ -144,9 +147,13 @@ impl DiskImage {
 
 fn list_written_slots(request: &PendingRequest) -> Vec<(SlotAddress, &[u8])> {
     match &request.operation {
-        DiskOperation::Write { file, offset, buffers } if file.kind == FileKind::Segment => {
-            let slots = (*offset..).step_by(BLOCK_SIZE).map(|offset| (request.key, *file, offset));
-            slots.zip(buffers.iter().flat_map(|buffer| buffer.chunks(BLOCK_SIZE))).collect()
+        DiskOperation::WriteRuns { file, runs } => {
+            let slots = runs.iter_slices().flat_map(|(offset, slices)| {
+                let slots =
+                    (offset..).step_by(BLOCK_SIZE).map(|offset| (request.key, *file, offset));
+                slots.zip(slices.into_iter().flat_map(|slice| slice.chunks(BLOCK_SIZE)))
+            });
+            slots.collect()
         }
         _ => Vec::new(),
     }
@@ -323,11 +330,10 @@ impl VirtualDisk {
         let mut delay = environment.random.sample_latency(self.latency + self.faults.extra_latency);
         let service_time = match &request.operation {
             DiskOperation::Read { .. } => self.faults.read_interval,
-            DiskOperation::Write { buffers, .. } | DiskOperation::WriteDurably { buffers, .. } => {
-                let byte_count: usize = buffers.iter().map(|buffer| buffer.len()).sum();
-                self.faults.block_write_interval * byte_count.div_ceil(BLOCK_SIZE) as u32
+            other => {
+                let block_count = other.count_written_bytes().div_ceil(BLOCK_SIZE);
+                self.faults.block_write_interval * block_count as u32
             }
-            _ => Duration::ZERO,
         };
         self.last_read_at = self.last_read_at.max(environment.now) + service_time;
         delay += self.faults.constant_latency + self.last_read_at.saturating_sub(environment.now);

@@ -168,13 +168,14 @@ impl Log {
         }
         let mut segments = SmallVec::new();
         let is_urgent = !is_staged || self.open.is_urgent;
-        for (first, bytes) in self.open.drain_data() {
-            let segment = build_file_id(FileKind::Segment, first.file_number());
+        for run in &self.open.data.runs {
+            let segment = build_file_id(FileKind::Segment, run.first.file_number());
             if segments.last() != Some(&segment) {
                 segments.push(segment);
             }
-            self.writeback.add_data(first, bytes, is_staged);
         }
+        self.writeback.add_data(&mut self.open.data, data.as_ref());
+        self.open.clear();
         self.writeback.add_record(start, &record, self.appended);
         self.batches.push_back(Batch {
             start,
@@ -206,11 +207,11 @@ impl Log {
         let block_count = self.open.block_count.try_into().ok()?;
         let header = EntryHeader::new(*store, start, record.clone(), block_count);
         let checkpoint_log_number = context.superblock.borrow().get_synced_log_number();
-        let staged = ring.stage_batch(header, checkpoint_log_number, self.open.iter_data());
+        let staged = ring.stage_batch(header, checkpoint_log_number, self.open.data.buffers.iter());
         if staged.is_none() {
             tracing::debug!("staging ring has no space for a batch");
         }
-        staged.inspect(|staged| self.open.replace_data(staged))
+        staged
     }
 
     /// Records the success of a request that no task awaits. Returns whether it ends a group of writes.

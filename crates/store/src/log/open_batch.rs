@@ -1,11 +1,12 @@
 //! Collects the operations and the data of one batch.
 
 use bytes::Bytes;
-use pipevol_protocol::{BLOCK_SIZE, Checksum};
+use pipevol_protocol::Checksum;
 
 use super::MAX_BATCH_BLOCKS;
 use super::record::LogOperation;
 use crate::envelope::{HEADER_BYTES, Structure, append_value};
+use crate::run_list::RunQueue;
 use crate::slot::{SLOT_BYTES, Slot};
 
 /// Bounds the time that recovery spends on one record.
@@ -14,7 +15,7 @@ const RECORD_BYTES: usize = 16 << 10;
 #[derive(Default)]
 pub struct OpenBatch {
     record: Vec<u8>,
-    data: Vec<(Slot, Bytes)>,
+    pub data: RunQueue,
     pub block_count: u64,
     /// A slot may have no host space.
     pub needs_allocation: bool,
@@ -41,7 +42,7 @@ impl OpenBatch {
     pub fn add_data(&mut self, first: Slot, bytes: Bytes, is_allocated: bool) {
         self.block_count += bytes.len() as u64 / SLOT_BYTES;
         self.needs_allocation |= !is_allocated;
-        self.data.push((first, bytes));
+        self.data.add_blocks(first, bytes);
     }
 
     /// `previous` is the checksum of the preceding record.
@@ -55,32 +56,16 @@ impl OpenBatch {
         self.switches_log = matches!(operation, LogOperation::SwitchLog);
     }
 
-    /// [`Self::drain_data`] must follow before the next operation.
+    /// [`Self::clear`] must follow before the next operation.
     pub fn seal_record(&mut self) -> (Bytes, Checksum) {
         let checksum = Structure::LogRecord.seal_envelope(&mut self.record);
         (Bytes::copy_from_slice(&self.record), checksum)
     }
 
-    pub fn iter_data(&self) -> impl Iterator<Item = &Bytes> {
-        self.data.iter().map(|(_, bytes)| bytes)
-    }
-
-    /// Refers to the contiguous `copy` instead, with one buffer for each run of slots.
-    pub fn replace_data(&mut self, copy: &Bytes) {
-        let is_same_run = |(first, bytes): &(Slot, Bytes), (next, _): &(Slot, Bytes)| {
-            first.precedes(*next, (bytes.len() / BLOCK_SIZE) as u32)
-        };
-        let mut remainder = copy.clone();
-        let runs = Vec::from_iter(self.data.chunk_by(is_same_run).map(|run| {
-            (run[0].0, remainder.split_to(run.iter().map(|(_, bytes)| bytes.len()).sum()))
-        }));
-        self.data.splice(.., runs);
-    }
-
-    /// Leaves the batch empty.
-    pub fn drain_data(&mut self) -> impl Iterator<Item = (Slot, Bytes)> {
+    pub fn clear(&mut self) {
         self.record.clear();
+        self.data.runs.clear();
+        self.data.buffers.clear();
         (self.block_count, self.needs_allocation, self.is_urgent) = Default::default();
-        self.data.drain(..)
     }
 }

@@ -24,6 +24,7 @@ use crate::envelope::Structure;
 use crate::index::entry::Location;
 use crate::journal::format::get_journal_file;
 use crate::journal::request::{JournalExtent, JournalOperation};
+use crate::run_list::RunQueue;
 use crate::slot::build_file_id;
 use crate::space::slots::MemtableKind;
 use crate::staging::StagingRing;
@@ -228,9 +229,11 @@ impl<'a> Replay<'a> {
 
     fn queue_writeback(&self, record: &Record, blocks: Vec<(Location, Option<Bytes>)>) {
         let log = &mut *self.context.log.borrow_mut();
+        let mut data = RunQueue::default();
         for (location, bytes) in blocks {
-            bytes.into_iter().for_each(|bytes| log.writeback.add_data(location.slot, bytes, false));
+            bytes.into_iter().for_each(|bytes| data.add_blocks(location.slot, bytes));
         }
+        log.writeback.add_data(&mut data, None);
         log.writeback.add_record(record.start, &record.bytes, log.appended);
     }
 

@@ -4,6 +4,7 @@
 //! here and not in the device's queue, where every sync and read would wait behind it. See `journal/slow-disk.md`.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -14,8 +15,9 @@ use super::BatchEnd;
 use super::record::{LogPosition, get_log_files};
 use crate::StoreTuning;
 use crate::context::Context;
-use crate::disk::{DiskOperation, DiskRequestId, FileId, FileKind};
-use crate::slot::{Slot, WriteBatch};
+use crate::disk::{DiskOperation, DiskRequestId, FileId};
+use crate::run_list::RunQueue;
+use crate::slot::Slot;
 
 /// At this latency, a query of 50 dependent disk requests takes the controller's timeout for a dead disk.
 const SLOW_GROUP_LATENCY: Duration = Duration::from_millis(100);
@@ -27,6 +29,8 @@ const BACKLOG_LATENCY: Duration = Duration::from_millis(50);
 const MAX_BACKLOG_AGE: Duration = Duration::from_secs(2);
 /// A flush waits for the backlog and at most this fraction of it more. Each further commit costs device flushes.
 const COMMITS_PER_BACKLOG: u64 = 4;
+/// A request has at most this fraction of the window, so that the device stays busy when one completes.
+const REQUESTS_PER_WINDOW: u64 = 4;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum WritebackScope {
@@ -49,13 +53,13 @@ struct SubmittedGroup {
     group: Group,
     /// The group's requests have consecutive ids up to this one.
     last_request: DiskRequestId,
-    request_count: u64,
-    completed_count: u64,
+    /// The runs of each request, from the last to the first, or 0 once it has completed.
+    run_counts: SmallVec<[u64; 4]>,
 }
 
 #[derive(Default)]
 pub struct Writeback {
-    data: WriteBatch,
+    data: RunQueue,
     /// The queued records of each log, with the position of the first.
     records: Vec<(LogPosition, Vec<u8>)>,
     queued_end: BatchEnd,
@@ -72,8 +76,8 @@ pub struct Writeback {
     /// The groups that wait for the window, with their writes.
     waiting: VecDeque<(Group, Vec<DiskOperation>)>,
     in_flight: VecDeque<SubmittedGroup>,
-    /// The unfinished requests of `in_flight`.
-    request_count: u64,
+    /// The runs in the unfinished requests of `in_flight`.
+    run_count: u64,
     /// The blocks of `in_flight`. Groups end in order, so this bounds the pauses between their ends.
     in_flight_block_count: u64,
     /// The oldest unfinished group had waited for [`MAX_BACKLOG_AGE`] at the last [`Self::time_groups`].
@@ -102,16 +106,24 @@ impl Writeback {
         (self.queued_block_count >= tuning.writeback_blocks).then_some(WritebackScope::Data)
     }
 
-    /// Data that `is_cached` can be read before it is written.
-    pub fn add_data(&mut self, first: Slot, bytes: Bytes, is_cached: bool) {
-        let block_count = bytes.len() / BLOCK_SIZE;
-        if is_cached {
-            self.cached_runs.insert(first.0, bytes.clone());
-            self.queued_cached_slots.push(first);
+    /// Takes the blocks of a batch. Those of its `staged` copy can be read before they are written.
+    pub fn add_data(&mut self, batch: &mut RunQueue, staged: Option<&Bytes>) {
+        let mut start = 0;
+        for run in batch.runs.drain(..) {
+            let end = start + run.get_length();
+            if let Some(staged) = staged {
+                self.cached_runs.insert(run.first.0, staged.slice(start..end));
+                self.queued_cached_slots.push(run.first);
+            }
+            self.data.add_run(run);
+            start = end;
         }
-        self.queued_block_count += block_count as u64;
-        self.unwritten_block_count += block_count as u64;
-        self.data.add_write(first, bytes);
+        match staged {
+            Some(staged) => self.data.buffers.extend((start > 0).then(|| staged.clone())),
+            None => self.data.buffers.append(&mut batch.buffers),
+        }
+        self.queued_block_count += (start / BLOCK_SIZE) as u64;
+        self.unwritten_block_count += (start / BLOCK_SIZE) as u64;
     }
 
     /// The record's data must have been added.
@@ -134,12 +146,12 @@ impl Writeback {
     pub fn start_group(&mut self, context: &Context, scope: WritebackScope) {
         match scope {
             WritebackScope::Data => self.is_data_due = true,
-            WritebackScope::All => self.close_group(scope),
+            WritebackScope::All => self.close_group(&context.tuning, scope),
         }
         self.submit_groups(context);
     }
 
-    fn close_group(&mut self, scope: WritebackScope) {
+    fn close_group(&mut self, tuning: &StoreTuning, scope: WritebackScope) {
         self.is_data_due = false;
         let log_count = if scope == WritebackScope::All { self.records.len() } else { 0 };
         let end = (log_count > 0).then_some(self.queued_end);
@@ -156,8 +168,10 @@ impl Writeback {
             },
         );
         let mut files = SmallVec::new();
-        let writes = self.data.drain_writes(FileKind::Segment).chain(log_writes);
-        let writes = Vec::from_iter(writes.map(|(file, write)| {
+        let max_run_count = tuning.writeback_window.div_ceil(REQUESTS_PER_WINDOW) as usize;
+        let data_writes = (self.data.drain_lists(max_run_count).into_iter())
+            .map(|(file, runs)| (file, DiskOperation::WriteRuns { file, runs: Arc::new(runs) }));
+        let writes = Vec::from_iter(data_writes.chain(log_writes).map(|(file, write)| {
             files.extend((files.last() != Some(&file)).then_some(file));
             write
         }));
@@ -171,22 +185,24 @@ impl Writeback {
 
     fn submit_groups(&mut self, context: &Context) {
         let StoreTuning { writeback_window, writeback_window_blocks, .. } = context.tuning;
-        while self.request_count < writeback_window
+        while self.run_count < writeback_window
             && self.in_flight_block_count < writeback_window_blocks
         {
             if self.is_data_due && self.waiting.is_empty() {
-                self.close_group(WritebackScope::Data);
+                self.close_group(&context.tuning, WritebackScope::Data);
             }
             let Some((group, writes)) = self.waiting.pop_front() else { return };
-            let (request_count, mut last_request) = (writes.len() as u64, DiskRequestId::default());
+            let run_counts = SmallVec::from_iter(writes.iter().rev().map(|write| match write {
+                DiskOperation::WriteRuns { runs, .. } => runs.get_ranges().len() as u64,
+                _ => 1,
+            }));
+            let mut last_request = DiskRequestId::default();
             for write in writes {
                 last_request = context.scheduler.submit_request(context.key.volume, write);
             }
-            self.request_count += request_count;
+            self.run_count += run_counts.iter().sum::<u64>();
             self.in_flight_block_count += group.block_count;
-            let completed_count = 0;
-            let submitted = SubmittedGroup { group, last_request, request_count, completed_count };
-            self.in_flight.push_back(submitted);
+            self.in_flight.push_back(SubmittedGroup { group, last_request, run_counts });
         }
     }
 
@@ -194,7 +210,7 @@ impl Writeback {
     pub fn find_group(&self, id: DiskRequestId) -> Option<usize> {
         let index = self.in_flight.partition_point(|group| group.last_request < id);
         let group = self.in_flight.get(index)?;
-        (group.last_request.0 - id.0 < group.request_count).then_some(index)
+        (group.last_request.0 - id.0 < group.run_counts.len() as u64).then_some(index)
     }
 
     /// Starts the timing of the groups that were closed since the last call.
@@ -232,11 +248,11 @@ impl Writeback {
     /// Records the success of request `id`. Returns whether a group has ended.
     pub fn complete_request(&mut self, now: Instant, context: &Context, id: DiskRequestId) -> bool {
         let Some(index) = self.find_group(id) else { return false };
-        self.in_flight[index].completed_count += 1;
-        self.request_count -= 1;
+        let SubmittedGroup { last_request, run_counts, .. } = &mut self.in_flight[index];
+        self.run_count -= std::mem::take(&mut run_counts[(last_request.0 - id.0) as usize]);
         let mut has_ended_group = false;
         while let Some(SubmittedGroup { group, .. }) =
-            self.in_flight.pop_front_if(|group| group.completed_count == group.request_count)
+            self.in_flight.pop_front_if(|group| group.run_counts.iter().all(|count| *count == 0))
         {
             if group.closed_at.is_some_and(|start| start + SLOW_GROUP_LATENCY <= now) {
                 self.slow_group_at = Some(now);

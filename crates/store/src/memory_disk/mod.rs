@@ -38,10 +38,12 @@ impl PendingRequest {
     /// The disk keeps the buffers of a write, which would otherwise occupy a staging ring for good.
     #[must_use]
     pub fn copy_buffers(mut self) -> Self {
-        if let DiskOperation::Write { buffers, .. } | DiskOperation::WriteDurably { buffers, .. } =
-            &mut self.operation
-        {
-            buffers.iter_mut().for_each(|bytes| *bytes = Bytes::copy_from_slice(bytes));
+        match &mut self.operation {
+            DiskOperation::Write { buffers, .. } | DiskOperation::WriteDurably { buffers, .. } => {
+                buffers.iter_mut().for_each(|bytes| *bytes = Bytes::copy_from_slice(bytes));
+            }
+            DiskOperation::WriteRuns { runs, .. } => *runs = runs.copy_buffers().into(),
+            _ => {}
         }
         self
     }
@@ -93,14 +95,13 @@ fn choose_probability(random: &mut impl Rng) -> f64 {
     [0.0, 0.5, 0.9, 0.99, 1.0][random.random_range(0..5)]
 }
 
-fn list_write_changes(
-    mut end: u64,
-    buffers: impl IntoIterator<Item = Bytes>,
-) -> impl Iterator<Item = Change> {
-    buffers.into_iter().map(move |bytes| {
-        let offset = end;
-        end += bytes.len() as u64;
-        Change::Write { offset, bytes }
+fn list_write_changes(operation: &DiskOperation) -> impl Iterator<Item = Change> + use<> {
+    operation.list_writes().into_iter().flat_map(|(mut end, buffers)| {
+        buffers.into_iter().map(move |bytes| {
+            let offset = end;
+            end += bytes.len() as u64;
+            Change::Write { offset, bytes }
+        })
     })
 }
 
@@ -158,17 +159,17 @@ impl MemoryDisk {
                 let contents = if reads_device { &inode.durable } else { &inode.cached };
                 return Ok(DiskOutput::Data(contents.read_range(offset, length)));
             }
-            DiskOperation::Write { file, offset, buffers } => {
-                self.apply_changes(key, file, list_write_changes(offset, buffers))?;
+            DiskOperation::Write { file, .. } | DiskOperation::WriteRuns { file, .. } => {
+                self.apply_changes(key, file, list_write_changes(&operation))?;
             }
             DiskOperation::Sync { file } => {
                 self.update_inode(self.find_inode(key, file)?, |inode| {
                     inode.sync_changes(start_time)
                 });
             }
-            DiskOperation::WriteDurably { file, offset, buffers } => {
+            DiskOperation::WriteDurably { file, ref buffers, .. } => {
                 let change_count = buffers.len();
-                self.apply_changes(key, file, list_write_changes(offset, buffers))?;
+                self.apply_changes(key, file, list_write_changes(&operation))?;
                 self.update_inode(self.find_inode(key, file)?, |inode| {
                     inode.sync_last_writes(change_count)
                 });
@@ -248,11 +249,12 @@ impl MemoryDisk {
         if self.check_required_file(&request).is_err() {
             return;
         }
-        if let DiskOperation::Write { file, offset, buffers }
-        | DiskOperation::WriteDurably { file, offset, buffers } = request.operation
+        if let DiskOperation::Write { file, .. }
+        | DiskOperation::WriteRuns { file, .. }
+        | DiskOperation::WriteDurably { file, .. } = request.operation
         {
             self.time += 1;
-            let parts = list_write_changes(offset, buffers)
+            let parts = list_write_changes(&request.operation)
                 .flat_map(|change| change.sample_parts(probability, random));
             self.apply_changes(request.key, file, parts).ok();
         } else if random.random_bool(probability) {

@@ -200,8 +200,9 @@ impl Scenario {
         // The bias towards recent requests leaves some pending across whole checkpoints.
         let index = (0..3).map(|_| random.random_range(0..driver.pending.len())).max().unwrap();
         let request = driver.pending.remove(index);
-        if let DiskOperation::Write { file, .. } | DiskOperation::PunchHole { file, .. } =
-            request.operation
+        if let DiskOperation::Write { file, .. }
+        | DiskOperation::WriteRuns { file, .. }
+        | DiskOperation::PunchHole { file, .. } = request.operation
         {
             let is_shared = driver
                 .disk

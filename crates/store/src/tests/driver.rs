@@ -36,6 +36,14 @@ pub fn build_write(block: BlockIndex, value: u64) -> Mutation {
     Mutation::Write { first_block: block, data: get_block(value) }
 }
 
+pub fn is_write(operation: &DiskOperation) -> bool {
+    operation.get_written_file().is_some()
+}
+
+pub fn is_data_write(operation: &DiskOperation) -> bool {
+    operation.get_written_file().is_some_and(|file| file.kind == FileKind::Segment)
+}
+
 pub fn build_options(tuning: StoreTuning, budget_bytes: u64) -> StoreOptions {
     let cache = IndexCache::new(budget_bytes);
     StoreOptions {
@@ -184,11 +192,12 @@ impl Driver {
         let (key, id, mut read_kind) = (request.key, request.id, None);
         match &request.operation {
             DiskOperation::Read { file, .. } => read_kind = Some(file.kind),
-            DiskOperation::Write { file, buffers, .. }
-            | DiskOperation::WriteDurably { file, buffers, .. } => {
+            write @ (DiskOperation::Write { file, .. }
+            | DiskOperation::WriteRuns { file, .. }
+            | DiskOperation::WriteDurably { file, .. }) => {
                 let counts = &mut self.io_counts[file.kind as usize];
-                counts.write_count += 1;
-                counts.written_bytes += buffers.iter().map(|bytes| bytes.len() as u64).sum::<u64>();
+                counts.write_count += write.list_writes().len() as u64;
+                counts.written_bytes += write.count_written_bytes() as u64;
             }
             _ => {}
         }

@@ -22,7 +22,7 @@ fn commit_blocks(driver: &mut Driver, blocks: std::ops::Range<u64>) -> bool {
 }
 
 fn is_store_change(operation: &DiskOperation) -> bool {
-    matches!(operation, DiskOperation::Write { file, .. } | DiskOperation::Sync { file } if file.kind != FileKind::Journal)
+    matches!(operation, DiskOperation::Write { file, .. } | DiskOperation::WriteRuns { file, .. } | DiskOperation::Sync { file } if file.kind != FileKind::Journal)
 }
 
 /// Blocks 1 and 2 are flushed. The power fails at once, or after both marker files are written.
@@ -156,11 +156,11 @@ fn commit_does_not_leave_the_sync_of_a_new_segment_to_its_successor() {
     assert!(!commit_blocks(&mut driver, 32..33));
 
     let is_delayed = |request: &mut PendingRequest| match &request.operation {
-        DiskOperation::Write { file, .. } => *file == new_segment,
+        DiskOperation::WriteRuns { file, .. } => *file == new_segment,
         operation => operation.is_sync(),
     };
     let delayed_requests = Vec::from_iter(driver.pending.extract_if(.., is_delayed));
-    driver.is_stalled = |operation| matches!(operation, DiskOperation::Write { file, .. } if file.kind == FileKind::Segment);
+    driver.is_stalled = is_data_write;
     complete_round(&mut driver);
     driver.complete_requests();
     driver.run_for(Duration::from_millis(1));
@@ -356,7 +356,7 @@ fn flushed_writes_in_unreadable_sectors_are_given_up_only_with_permission() {
 #[test]
 fn flushed_block_behind_unreadable_headers_is_kept_although_the_log_has_its_record() {
     let mut driver = Driver::open_staging_store();
-    driver.is_stalled = |operation| matches!(operation, DiskOperation::Write { file, .. } if file.kind == FileKind::Segment);
+    driver.is_stalled = is_data_write;
     assert!(commit_blocks(&mut driver, 1..2));
     driver.run_for(driver.options.tuning.writeback_delay * 2);
     let (file, bit_offset) = find_in_journal(&driver.disk, &get_block(1).bytes);

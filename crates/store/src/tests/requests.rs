@@ -38,7 +38,7 @@ fn a_batch_is_one_data_write_and_one_write_to_each_log_copy() {
 #[test]
 fn writes_take_effect_in_sequence_order_whatever_their_completion_order() {
     let mut driver = open_empty(StoreTuning::default());
-    driver.is_stalled = |operation| matches!(operation, DiskOperation::Write { .. });
+    driver.is_stalled = is_write;
     (1..=2).for_each(|value| driver.apply_mutations([build_write(7, value)]));
     assert_eq!(driver.pending.len(), 6, "writes to one block must be pipelined");
     while let Some(request) = driver.pending.pop() {
@@ -57,7 +57,9 @@ fn a_read_or_a_sync_does_not_wait_for_an_unrelated_write() {
     let mut driver = open_empty(StoreTuning::default());
     driver.apply_mutations([build_write(1, 1), build_write(2, 2)]);
     // The superblock's write is part of the sync.
-    driver.is_stalled = |operation| matches!(operation, DiskOperation::Write { file, .. } if !SUPERBLOCK_FILES.contains(file));
+    driver.is_stalled = |operation| {
+        operation.get_written_file().is_some_and(|file| !SUPERBLOCK_FILES.contains(&file))
+    };
     driver.apply_mutations([build_write(3, 3)]);
     assert_eq!(driver.read_blocks(1..2), [get_content(1)]);
     driver.send_request(StoreRequest::Sync { through: Sequence(2) }).unwrap();
@@ -252,7 +254,7 @@ fn clones_from_different_epochs_have_different_states() {
 fn a_record_copy_delays_no_query_and_an_unchanged_one_writes_nothing() {
     let mut driver = open_empty(StoreTuning::default());
     driver.apply_mutations([build_write(1, 1)]);
-    driver.is_stalled = |operation| matches!(operation, DiskOperation::Write { .. });
+    driver.is_stalled = is_write;
     let copy = EncodedRecordCopy(vec![7; EncodedRecordCopy::MAX_BYTES].into());
     for _ in 0..2 {
         driver.send_request(StoreRequest::SetRecordCopy(copy.clone())).unwrap();

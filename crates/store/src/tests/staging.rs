@@ -6,12 +6,7 @@ use pipevol_protocol::{BLOCK_SIZE, Mutation, Position, Sequence, StoreRequest};
 
 use super::driver::*;
 use crate::disk::{DiskOperation, FileKind};
-use crate::memory_disk::PendingRequest;
 use crate::{StoreOptions, WitnessId};
-
-fn is_write(operation: &DiskOperation) -> bool {
-    matches!(operation, DiskOperation::Write { .. })
-}
 
 /// Returns whether the write is held.
 fn write_block(driver: &mut Driver, block: u64, value: u64) -> bool {
@@ -83,8 +78,9 @@ fn backlog_waits_in_the_store_and_is_reported_to_the_disk() {
     let mut driver = open_busy_store(64);
     driver.is_stalled = is_write;
     (0..200).for_each(|block| _ = write_block(&mut driver, block, block));
-    let is_data_write = |request: &&PendingRequest| matches!(request.operation, DiskOperation::Write { file, .. } if file.kind == FileKind::Segment);
-    let write_count = driver.pending.iter().filter(is_data_write).count() as u64;
+    let data_writes = driver.pending.iter().filter(|request| is_data_write(&request.operation));
+    let write_count =
+        data_writes.flat_map(|request| request.operation.list_writes()).count() as u64;
     assert!((1..=driver.options.tuning.writeback_window).contains(&write_count), "{write_count}");
     assert_eq!(driver.read_blocks(0..200), Vec::from_iter((0..200).map(get_content)));
     let budget = driver.options.maintenance_budget.clone();
@@ -105,13 +101,10 @@ fn long_runs_fill_the_window_and_an_old_backlog_stops_growing() {
         driver.store.get_progress().held == driver.store.get_state().position
     };
     assert!((0..160).step_by(16).all(|first| write_run(&mut driver, first)));
-    let count_bytes = |request: &PendingRequest| match &request.operation {
-        DiskOperation::Write { file, buffers, .. } if file.kind == FileKind::Segment => {
-            buffers.iter().map(|bytes| bytes.len()).sum()
-        }
-        _ => 0,
-    };
-    let block_count = (driver.pending.iter().map(count_bytes).sum::<usize>() / BLOCK_SIZE) as u64;
+    let data_writes = driver.pending.iter().filter(|request| is_data_write(&request.operation));
+    let byte_count: usize =
+        data_writes.map(|request| request.operation.count_written_bytes()).sum();
+    let block_count = (byte_count / BLOCK_SIZE) as u64;
     assert_eq!(block_count, driver.options.tuning.writeback_window_blocks);
     driver.now += Duration::from_secs(2);
     driver.complete_requests();
