@@ -115,9 +115,7 @@ impl DiskImage {
 
     fn record_start(&mut self, id: u64, request: &PendingRequest) {
         self.damaged_copies.record_start(id, request);
-        for (slot, block) in list_written_slots(request) {
-            self.unwritten_blocks.insert(slot, Checksum::compute(block));
-        }
+        self.unwritten_blocks.extend(list_written_slots(request));
         self.unjournaled_blocks.extend(list_frame_blocks(request));
     }
 
@@ -145,18 +143,17 @@ impl DiskImage {
     }
 }
 
-fn list_written_slots(request: &PendingRequest) -> Vec<(SlotAddress, &[u8])> {
-    match &request.operation {
-        DiskOperation::WriteRuns { file, runs } => {
-            let slots = runs.iter_slices().flat_map(|(offset, slices)| {
-                let slots =
-                    (offset..).step_by(BLOCK_SIZE).map(|offset| (request.key, *file, offset));
-                slots.zip(slices.into_iter().flat_map(|slice| slice.chunks(BLOCK_SIZE)))
-            });
-            slots.collect()
-        }
-        _ => Vec::new(),
+fn list_written_slots(request: &PendingRequest) -> Vec<(SlotAddress, Checksum)> {
+    let file = request.operation.get_written_file();
+    let Some(file) = file.filter(|file| file.kind == FileKind::Segment) else { return Vec::new() };
+    let mut blocks = Vec::new();
+    for (offset, buffers) in request.operation.list_writes() {
+        let slots = (offset..).step_by(BLOCK_SIZE).map(|offset| (request.key, file, offset));
+        let contents =
+            (buffers.iter()).flat_map(|buffer| buffer.chunks(BLOCK_SIZE).map(Checksum::compute));
+        blocks.extend(slots.zip(contents));
     }
+    blocks
 }
 
 /// The first buffer of a frame is its header. A write of the markers has no other.
