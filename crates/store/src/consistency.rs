@@ -119,7 +119,8 @@ pub fn is_valid_descriptor(Descriptor { pages, .. }: Descriptor<'_>) -> bool {
 /// `entries` are those that consecutive pages of one run returned for `range`.
 pub fn are_valid_entries(entries: &[Entry], range: &Range<Block>) -> bool {
     let mut ends = entries.first().into_iter().chain(entries.last());
-    entries.is_sorted_by(|entry, next| entry.get_key() < next.get_key())
+    let pack_key = |entry: &Entry| u64::from(entry.block) << 32 | u64::from(entry.generation.0);
+    entries.is_sorted_by(|entry, next| pack_key(entry) < pack_key(next))
         && ends.all(|entry| range.contains(&entry.block))
 }
 

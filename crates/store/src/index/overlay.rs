@@ -10,7 +10,7 @@ use super::covering_changes::CoveringChanges;
 use super::entry::{Entry, Garbage, Location};
 use super::lost::LostRanges;
 use super::visibility::Visibility;
-use super::{Block, intersect_ranges};
+use super::{Block, find_partition_point, intersect_ranges};
 use crate::slot::Slot;
 
 #[derive(Clone, Copy)]
@@ -85,12 +85,16 @@ impl FromIterator<Entry> for Overlay {
 
 impl Overlay {
     /// `lower` and the result are sorted by key.
-    pub fn apply_to(&self, lower: Vec<Entry>, garbage: &mut Garbage) -> Vec<Entry> {
-        if self.changes.is_empty() && self.range_changes.is_empty() {
-            return lower;
+    pub fn apply_to(&self, mut lower: Vec<Entry>, garbage: &mut Garbage) -> Vec<Entry> {
+        let mut changes = &self.changes[..];
+        if self.range_changes.is_empty() {
+            overwrite_versions(&mut lower, &mut changes, garbage);
+            if changes.is_empty() {
+                return lower;
+            }
         }
-        let mut output = Vec::with_capacity(lower.len() + self.changes.len());
-        let (mut lower, mut changes) = (&lower[..], &self.changes[..]);
+        let mut output = Vec::with_capacity(lower.len() + changes.len());
+        let mut lower = &lower[..];
         let mut covering_changes = CoveringChanges::new(&self.range_changes);
         loop {
             // Without range changes, the blocks between two changes are copied in bulk.
@@ -112,6 +116,25 @@ impl Overlay {
         }
         output.extend_from_slice(lower);
         output
+    }
+}
+
+/// Applies and removes the first `changes` that replace the oldest version of their block, which moves no entry.
+/// That is all of them in a full store without snapshots.
+fn overwrite_versions(mut entries: &mut [Entry], changes: &mut &[Change], garbage: &mut Garbage) {
+    while let Some((Change { entry, .. }, remainder)) = changes.split_first()
+        && let Some(first) = entries.first()
+    {
+        let guess = entry.block.saturating_sub(first.block) as usize;
+        let index = find_partition_point(entries, guess, |old| old.block < entry.block);
+        entries = &mut entries[index..];
+        let is_replaced = |old: &&mut Entry| {
+            (old.block, old.generation) == (entry.block, entry.generation)
+                && entry.location.slot != Slot::ABSENT
+        };
+        let Some(old) = entries.first_mut().filter(is_replaced) else { return };
+        garbage.add_entry(old, !entry.location.slot.has_data());
+        (*old, *changes) = (*entry, remainder);
     }
 }
 

@@ -89,6 +89,7 @@ impl Visibility {
         lost_ranges: &LostRanges,
         garbage: &mut Garbage,
     ) {
+        let start = start + self.count_only_versions(&entries[start..]);
         let (mut index, mut kept_end) = (start, start);
         while let Some(entry) = entries.get(index).copied() {
             let is_only_version =
@@ -114,6 +115,15 @@ impl Visibility {
             }
         }
         entries.truncate(kept_end);
+    }
+
+    /// A lower bound of how many of the first `entries` are canonical and the only version of their block.
+    fn count_only_versions(&self, entries: &[Entry]) -> usize {
+        let (head, is_linear) = (self.catalog.head, self.catalog.branches.is_empty());
+        let is_only_version = |pair: &&[Entry]| {
+            pair[0].block != pair[1].block && !pair[0].is_zero() && pair[0].generation <= head
+        };
+        if is_linear { entries.windows(2).take_while(is_only_version).count() } else { 0 }
     }
 
     /// Whether each version of one block is canonical.
