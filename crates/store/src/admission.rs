@@ -182,6 +182,7 @@ fn execute_mutations(
         cost_ns += context.execute_operation(&match mutation {
             Mutation::Write { first_block, data } => {
                 context.space.borrow_mut().loan.record_write(data.checksums.len() as u64);
+                context.log.borrow_mut().start_write(context, &data.bytes);
                 let locations = write_data(context, data);
                 LogOperation::Write { first_block: first_block as Block, locations }
             }

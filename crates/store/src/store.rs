@@ -26,7 +26,7 @@ use crate::space::budget::SpaceBudget;
 use crate::space::monitor::Pressure;
 use crate::space::reserve::{count_lookahead_slots, extend_slot_reserve, poll_reserve_check};
 use crate::space::slots::prefetch_segment;
-use crate::staging::StagingRing;
+use crate::staging::{StagedCopies, StagingRing};
 use crate::superblock::{StoreStatus, save_superblock};
 use crate::tasks::{Outcome, Tasks};
 use crate::timers::Timers;
@@ -154,6 +154,19 @@ impl Store {
             Ok(()) => self.advance(now),
             Err(error) => self.fail(error),
         }
+    }
+
+    /// `copies` must come from [`StagingRing::copy_blocks`] of `request`, on the ring of this store.
+    pub fn handle_copied_request(
+        &mut self,
+        now: Instant,
+        request: StoreRequest,
+        copies: StagedCopies,
+    ) {
+        if self.phase == Phase::Open && matches!(request, StoreRequest::Mutate { .. }) {
+            self.context.log.borrow_mut().staged_copies.extend(copies.0);
+        }
+        self.handle_request(now, request);
     }
 
     pub fn handle_disk_completion(&mut self, now: Instant, id: DiskRequestId, result: DiskResult) {

@@ -33,8 +33,8 @@ use crate::context::Context;
 use crate::disk::{DiskRequestId, FileId, FileKind};
 use crate::journal::format::{EntryHeader, StoreId};
 use crate::slot::{SLOT_BYTES, Slot, build_file_id};
-use crate::staging::StagingRing;
 use crate::staging::backlog_limit::{BacklogLimit, BlockCounts};
+use crate::staging::{StagedCopy, StagingRing};
 
 /// A batch is sealed once it has this many blocks.
 pub const MAX_BATCH_BLOCKS: u64 = 128;
@@ -72,6 +72,8 @@ pub struct Log {
     pub pending_record_copy: Option<Bytes>,
     /// Absent during recovery, and on a disk without a ring.
     pub staging: Option<(StagingRing, StoreId)>,
+    /// Those of the writes that are not in a batch yet, in order.
+    pub staged_copies: VecDeque<StagedCopy>,
     pub writeback: Writeback,
     backlog_limit: BacklogLimit,
     /// The checksum of the last sealed record.
@@ -105,6 +107,15 @@ impl Log {
     pub fn resume_at(&mut self, position: Position, log: LogPosition, checksum: Checksum) {
         let end = BatchEnd { position, log, ..BatchEnd::default() };
         (self.appended, self.held, self.durable, self.checksum) = (end, end, end, checksum);
+    }
+
+    /// Call it before the first [`Self::add_data`] of a write. If `bytes` start a copy, they start a batch too.
+    pub fn start_write(&mut self, context: &Context, bytes: &Bytes) {
+        let copy = self.staged_copies.pop_front_if(|copy| copy.data.as_ptr() == bytes.as_ptr());
+        if copy.is_some() {
+            self.seal_batch(context);
+            self.open.staged_copy = copy;
+        }
     }
 
     /// Adds data to the batch of the next operation. Its slots have host space if `is_allocated`.
@@ -202,12 +213,14 @@ impl Log {
         record: &Bytes,
         has_log_space: bool,
     ) -> Option<Bytes> {
+        let copy = self.open.staged_copy.take();
         let is_allocated = has_log_space && !self.open.needs_allocation;
         let (ring, store) = self.staging.as_ref().filter(|_| is_allocated)?;
         let block_count = self.open.block_count.try_into().ok()?;
         let header = EntryHeader::new(*store, start, record.clone(), block_count);
         let checkpoint_log_number = context.superblock.borrow().get_synced_log_number();
-        let staged = ring.stage_batch(header, checkpoint_log_number, self.open.data.buffers.iter());
+        let staged =
+            ring.stage_batch(header, checkpoint_log_number, self.open.data.buffers.iter(), copy);
         if staged.is_none() {
             tracing::debug!("staging ring has no space for a batch");
         }

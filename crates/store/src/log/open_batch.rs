@@ -8,6 +8,7 @@ use super::record::LogOperation;
 use crate::envelope::{HEADER_BYTES, Structure, append_value};
 use crate::run_list::RunQueue;
 use crate::slot::{SLOT_BYTES, Slot};
+use crate::staging::StagedCopy;
 
 /// Bounds the time that recovery spends on one record.
 const RECORD_BYTES: usize = 16 << 10;
@@ -16,6 +17,8 @@ const RECORD_BYTES: usize = 16 << 10;
 pub struct OpenBatch {
     record: Vec<u8>,
     pub data: RunQueue,
+    /// The batch began with its first block, and ends with its last.
+    pub staged_copy: Option<StagedCopy>,
     pub block_count: u64,
     /// A slot may have no host space.
     pub needs_allocation: bool,
@@ -37,6 +40,8 @@ impl OpenBatch {
         self.switches_log
             || self.record.len() >= RECORD_BYTES
             || self.block_count >= MAX_BATCH_BLOCKS
+            || (self.staged_copy.as_ref())
+                .is_some_and(|copy| self.block_count * SLOT_BYTES >= copy.data.len() as u64)
     }
 
     pub fn add_data(&mut self, first: Slot, bytes: Bytes, is_allocated: bool) {

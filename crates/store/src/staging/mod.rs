@@ -6,6 +6,7 @@
 
 mod arena;
 pub(crate) mod backlog_limit;
+mod copies;
 mod sizing;
 
 use std::cmp::Ordering;
@@ -13,12 +14,14 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use bytes::{BufMut, Bytes};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use pipevol_protocol::{BLOCK_SIZE, DiskId, VolumeId};
 
 pub use self::arena::ChunkMemory;
 use self::arena::{Arena, Region};
 use self::backlog_limit::RingShare;
+pub use self::copies::StagedCopies;
+pub(crate) use self::copies::StagedCopy;
 pub use self::sizing::RingSizer;
 use crate::envelope::HEADER_BYTES;
 use crate::journal::format::{EntryHeader, FrameHeader, StoreId};
@@ -29,6 +32,8 @@ pub const CHUNK_BYTES: usize = 2 << 20;
 /// A ring's headroom is this many chunks and an eighth of the ring, and at most half of it. This part fits
 /// the writes that a controller has in flight for one store.
 const MIN_HEADROOM_CHUNKS: usize = 16;
+/// Copies from several connections reach a store out of order, so its entries can return to a chunk within this many.
+const CHUNK_RETURN_DISTANCE: usize = 16;
 const TINY_CHUNK_BYTES: usize = 20 * BLOCK_SIZE;
 
 /// A batch that recovery finds in the ring.
@@ -82,6 +87,7 @@ impl State {
                     && let Some(listed) = frame.entries.pop()
                     && let Some(data) = chunk.take_blocks(listed.block_count.into())
                 {
+                    let data = Bytes::from_owner(data);
                     state.add_entry(listed, frame.checkpoint_log_number, header, data);
                 }
             }
@@ -104,14 +110,14 @@ impl State {
         listed: EntryHeader,
         checkpoint_log_number: u64,
         header: Region,
-        data: Region,
+        data: Bytes,
     ) -> Bytes {
         let entries = self.stores.entry(listed.get_store()).or_default();
-        let chunk_change_count = entries.back().map_or(0, |last| {
-            last.chunk_change_count
-                + usize::from(last.header.get_chunk_index() != header.get_chunk_index())
-        });
-        let (EntryHeader { position, record, .. }, data) = (listed, Bytes::from_owner(data));
+        let is_new_chunk = (entries.iter().rev().take(CHUNK_RETURN_DISTANCE))
+            .all(|recent| recent.header.get_chunk_index() != header.get_chunk_index());
+        let chunk_change_count =
+            entries.back().map_or(0, |last| last.chunk_change_count + usize::from(is_new_chunk));
+        let EntryHeader { position, record, .. } = listed;
         let entry = Entry {
             position,
             checkpoint_log_number,
@@ -128,6 +134,16 @@ impl State {
     fn count_headroom_chunks(&self) -> usize {
         let chunk_count = self.arena.count_chunks();
         (MIN_HEADROOM_CHUNKS + chunk_count / 8).min(chunk_count / 2)
+    }
+
+    fn has_spare_chunks(&self) -> bool {
+        self.arena.count_free_chunks() > self.count_headroom_chunks()
+    }
+
+    fn allocate_blocks(&mut self, block_count: usize) -> Option<Region> {
+        let region = self.arena.allocate_blocks(block_count)?;
+        self.staged_bytes += (block_count * BLOCK_SIZE) as u64;
+        Some(region)
     }
 
     /// A store whose writes are stuck leaves half of the headroom to the others.
@@ -247,31 +263,39 @@ impl StagingRing {
     }
 
     /// Returns the copy of `data`, which is contiguous and block-aligned, or `None` if the ring cannot take it.
+    /// If `data` is exactly `copy`, only the header is written.
     pub(crate) fn stage_batch<'a>(
         &self,
         listed: EntryHeader,
         checkpoint_log_number: u64,
-        data: impl Iterator<Item = &'a Bytes>,
+        data: impl Iterator<Item = &'a Bytes> + Clone,
+        copy: Option<StagedCopy>,
     ) -> Option<Bytes> {
         let encoded = FrameHeader::encode_staged(self.nonce, &listed, checkpoint_log_number);
         let header_blocks = encoded.len().div_ceil(BLOCK_SIZE);
-        let (mut region, generation) = {
-            let mut state = self.state.lock();
-            if state.is_suspended || !state.has_quota(listed.get_store()) {
-                return None;
-            }
-            let block_count = header_blocks + usize::from(listed.block_count);
-            let region = state.arena.allocate_blocks(block_count)?;
-            state.staged_bytes += (block_count * BLOCK_SIZE) as u64;
-            (region, state.generation)
-        };
-        let mut header = region.take_blocks(header_blocks)?;
-        let mut destination = region.as_mut();
-        data.for_each(|bytes| destination.put_slice(bytes));
-        header.as_mut().put_slice(&encoded);
+        let copy = copy.filter(|copy| header_blocks == 1 && copy.is_filled_by(data.clone()));
         let mut state = self.state.lock();
-        (state.generation == generation)
-            .then(|| state.add_entry(listed, checkpoint_log_number, header, region))
+        if state.is_suspended || !state.has_quota(listed.get_store()) {
+            return None;
+        }
+        let generation = state.generation;
+        let (mut header, data) = match copy.filter(|copy| copy.generation == generation) {
+            Some(copy) => (copy.header, copy.data),
+            None => {
+                let mut region =
+                    state.allocate_blocks(header_blocks + usize::from(listed.block_count))?;
+                let header = region.take_blocks(header_blocks)?;
+                MutexGuard::unlocked(&mut state, || {
+                    let mut destination = region.as_mut();
+                    data.for_each(|bytes| destination.put_slice(bytes));
+                });
+                (header, Bytes::from_owner(region))
+            }
+        };
+        (state.generation == generation).then(|| {
+            header.as_mut().put_slice(&encoded);
+            state.add_entry(listed, checkpoint_log_number, header, data)
+        })
     }
 
     /// Frees the entries of `store` below `end`, which must be in its files.
@@ -290,7 +314,7 @@ impl StagingRing {
         let state = self.state.lock();
         RingShare {
             equal_blocks: (state.arena.count_blocks() / 2 / state.stores.len().max(1)) as u64,
-            has_spare_chunks: state.arena.count_free_chunks() > state.count_headroom_chunks(),
+            has_spare_chunks: state.has_spare_chunks(),
         }
     }
 }

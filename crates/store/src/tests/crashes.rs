@@ -186,7 +186,13 @@ impl Scenario {
         if let Some(tag) = request.get_tag_mut().copied() {
             self.outstanding.insert(tag, (request.clone(), self.history.len() - 1));
         }
-        self.driver.store.handle_request(self.driver.now, request);
+        match self.request_count % 3 {
+            0 => self.driver.store.handle_request(self.driver.now, request),
+            _ => {
+                let (request, copies) = self.driver.copy_request(request);
+                self.driver.store.handle_copied_request(self.driver.now, request, copies);
+            }
+        }
     }
 
     fn finish_disk_request(&mut self, fault: Option<Fault>) {

@@ -11,7 +11,7 @@ use crate::disk::{
 };
 use crate::journal::{JOURNAL_KEY, Journal, JournalTuning};
 use crate::memory_disk::{MemoryDisk, PendingRequest};
-use crate::staging::StagingRing;
+use crate::staging::{StagedCopies, StagingRing};
 use crate::{IndexCache, Result, Store, StoreEvent, StoreOptions, StoreTuning};
 
 pub const KEY: ShardKey = ShardKey { volume: VolumeId(1), shard: ShardIndex(0) };
@@ -275,6 +275,14 @@ impl Driver {
     pub fn send_request(&mut self, request: StoreRequest) -> Result<Option<StoreReply>> {
         self.store.handle_request(self.now, request);
         self.take_reply()
+    }
+
+    /// Copies its blocks to the staging ring, as a link's subtask does.
+    pub fn copy_request(&self, request: StoreRequest) -> (StoreRequest, StagedCopies) {
+        let mut message = Request::Store(request);
+        let copies = self.options.staging_ring.as_ref().map(|ring| ring.copy_blocks(&mut message));
+        let Request::Store(request) = message else { unreachable!("only the data has changed") };
+        (request, copies.unwrap_or_default())
     }
 
     pub fn take_reply(&mut self) -> Result<Option<StoreReply>> {

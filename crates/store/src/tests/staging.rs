@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use pipevol_protocol::{BLOCK_SIZE, Mutation, Position, Sequence, StoreRequest};
+use pipevol_protocol::{BLOCK_SIZE, Content, Mutation, Position, Sequence, StoreRequest};
 
 use super::driver::*;
 use crate::disk::{DiskOperation, FileKind};
+use crate::staging::StagedCopies;
 use crate::{StoreOptions, WitnessId};
 
 /// Returns whether the write is held.
@@ -71,6 +72,63 @@ fn grown_ring_holds_a_long_backlog_through_a_crash_and_shrinks_only_once_it_is_w
     let ring = driver.options.staging_ring.unwrap();
     while ring.pop_chunk() {}
     assert_eq!(ring.count_chunks(), 0);
+}
+
+/// Four writes, which follow `earlier_count` others that the store has not received yet.
+fn copy_writes(driver: &Driver, earlier_count: u64) -> (StoreRequest, StagedCopies) {
+    let first_sequence = Sequence(driver.store.get_state().position.sequence.0 + earlier_count + 1);
+    let mutations = (earlier_count..).take(4).map(|block| build_write(block, 1 + block)).collect();
+    driver.copy_request(StoreRequest::Mutate { first_sequence, mutations })
+}
+
+fn read_after_crash(driver: &Driver, block_count: u64) -> Vec<Option<Content>> {
+    Driver::open(driver.disk.clone(), driver.options.clone()).unwrap().read_blocks(0..block_count)
+}
+
+#[test]
+fn copies_from_any_order_are_staged_without_another_copy_and_only_once_the_store_has_them() {
+    let mut driver = open_busy_store(64);
+    driver.is_stalled = |_| true;
+    let mut requests = [8, 4, 0].map(|earlier_count| copy_writes(&driver, earlier_count));
+    requests.reverse();
+    let ring = driver.options.staging_ring.clone().unwrap();
+    let (staged_bytes, [first, second, dropped]) = (ring.get_staged_bytes(), requests);
+    assert_eq!(read_after_crash(&driver, 12), [get_content(0); 12]);
+    for (request, copies) in [first, second] {
+        driver.store.handle_copied_request(driver.now, request, copies);
+    }
+    driver.complete_requests();
+    assert_eq!(driver.store.get_progress().held, driver.store.get_state().position);
+    assert_eq!(ring.get_staged_bytes(), staged_bytes);
+    let expected = Vec::from_iter((1..=8).chain([0; 4]).map(get_content));
+    assert_eq!(read_after_crash(&driver, 12), expected);
+    drop(dropped);
+    driver.is_stalled = |_| false;
+    driver.wait_until_idle();
+    while ring.pop_chunk() {}
+    assert_eq!(ring.count_chunks(), 0);
+}
+
+#[test]
+fn copy_in_replaced_memory_is_staged_again() {
+    let mut driver = open_busy_store(64);
+    driver.is_stalled = |_| true;
+    let (request, copies) = copy_writes(&driver, 0);
+    let ring = driver.options.staging_ring.clone().unwrap();
+    ring.replace_memory(vec![vec![0; 20 * BLOCK_SIZE]; 64]);
+    let staged_bytes = ring.get_staged_bytes();
+    driver.store.handle_copied_request(driver.now, request, copies);
+    driver.complete_requests();
+    assert_eq!(ring.get_staged_bytes(), staged_bytes + 5 * BLOCK_SIZE as u64);
+    assert_eq!(read_after_crash(&driver, 4), [1, 2, 3, 4].map(get_content));
+}
+
+#[test]
+fn copies_leave_the_headroom_of_the_ring_to_the_stores() {
+    let mut driver = Driver::open_staging_store();
+    let _waiting = Vec::from_iter((0..100).map(|_| copy_writes(&driver, 0)));
+    driver.is_stalled = |_| true;
+    assert!(write_block(&mut driver, 0, 9));
 }
 
 #[test]
