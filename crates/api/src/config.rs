@@ -118,6 +118,9 @@ pub struct ControllerConfig {
     /// Bounds the unsynced writes, outstanding requests and unsent replies of all volumes. The default
     /// is a sixteenth of the memory, and at least 1 GiB.
     pub memory_budget_bytes: Option<u64>,
+    /// The further connections that each link to a replica keeps at any load, of at most 3. By default, only a
+    /// link that saturates a core has any. Set it where the network limits the rate of one connection.
+    pub min_channel_count: Option<usize>,
     /// Time between two steps of a volume's background scrub. A step reads about 1 MiB.
     pub scrub_interval_ms: Option<u64>,
     /// A file whose contents change only when every client of this node's Unix sockets has ended. The
@@ -138,6 +141,7 @@ impl ControllerConfig {
             socket_group_access: false,
             event_loop_count: None,
             memory_budget_bytes: None,
+            min_channel_count: None,
             scrub_interval_ms: None,
             boot_id_file: None,
             health_listen: None,

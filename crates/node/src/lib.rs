@@ -1,8 +1,10 @@
 //! Controller and replica daemons.
 
 mod controller;
+mod descriptor_limit;
 mod directory;
 mod health;
+mod link_connections;
 mod link_timer;
 mod memory_size;
 mod replica;

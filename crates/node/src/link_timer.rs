@@ -4,7 +4,8 @@ use std::time::Instant;
 
 use pipevol_io::{Context, LatencyRecorder};
 use pipevol_protocol::{
-    Frame, Position, Request, Response, Sequence, Stage, StageScope, StoreRequest, StoreResponse,
+    Epoch, Frame, Position, Request, Response, Sequence, Stage, StageScope, StoreRequest,
+    StoreResponse,
 };
 
 /// Times one write, one sync and one ping at a time, and reads the clock only for those.
@@ -37,9 +38,9 @@ impl LinkTimer {
         Self { write, sync, ping_recorder: None, ping_sent_at: None }
     }
 
-    pub fn record_request(&mut self, now: Instant, frame: &Frame<Request>) {
-        let to_position = |sequence| Position { epoch: frame.epoch, sequence };
-        match &frame.message {
+    pub fn record_request(&mut self, now: Instant, epoch: Epoch, request: &Request) {
+        let to_position = |sequence| Position { epoch, sequence };
+        match request {
             Request::Ping => self.ping_sent_at = Some(now),
             Request::Store(StoreRequest::Mutate { first_sequence, mutations }) => {
                 let last_index = mutations.len().saturating_sub(1) as u64;

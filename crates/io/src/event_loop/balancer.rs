@@ -29,7 +29,8 @@ struct Limits {
 }
 
 const ONE_VOLUME_LIMITS: Limits = Limits { packing_load: 750, shedding_load: 880, peak_load: 950 };
-/// A heavy volume has a pipeline of several loops, and its requests wait in the queue of each.
+/// A heavy volume has a pipeline of several loops, and its requests wait in the queue of each. These limits
+/// also apply while a client waits for each reply, because its rate then follows its latency.
 const HEAVY_VOLUME_LIMITS: Limits =
     Limits { packing_load: 500, shedding_load: 650, peak_load: 700 };
 const LIGHT_VOLUMES_LIMITS: Limits =
@@ -61,11 +62,13 @@ struct VolumeLoad {
 #[derive(Clone, Default)]
 pub(super) struct LoopLoad {
     pub total_load: Load,
+    /// A client waits for each reply of one of its tasks.
+    pub may_poll: bool,
     volumes: Vec<VolumeLoad>,
 }
 
 impl LoopLoad {
-    pub const BLOCKED: Self = Self { total_load: FULL_LOAD, volumes: Vec::new() };
+    pub const BLOCKED: Self = Self { total_load: FULL_LOAD, may_poll: false, volumes: Vec::new() };
 
     pub fn new(tasks: &[TaskLoad]) -> Self {
         let mut sum = Self::default();
@@ -142,7 +145,9 @@ impl Balancer {
             LIGHT_VOLUMES_LIMITS
         } else if foreign_load > NEGLIGIBLE_LOAD {
             MIXED_LIMITS
-        } else if self.volume_loads.get(&volume).is_some_and(|load| *load > MIN_HEAVY_LOAD) {
+        } else if load.may_poll
+            || self.volume_loads.get(&volume).is_some_and(|load| *load > MIN_HEAVY_LOAD)
+        {
             HEAVY_VOLUME_LIMITS
         } else {
             ONE_VOLUME_LIMITS
@@ -287,6 +292,17 @@ mod tests {
     fn heavy_volume_spreads_at_a_lower_load() {
         let list_moves = |load| list_moves(0, &[&[(1, 450), (1, 350)], &[(1, load)], &[]]);
         assert_eq!([600, 800].map(list_moves), [vec![], vec![(1, 2)]]);
+    }
+
+    #[test]
+    fn volume_whose_client_waits_for_each_reply_spreads_at_a_lower_load() {
+        let count_moves = |may_poll| {
+            let pairs = [(1, 450), (1, 350)];
+            let mut balancer = build_balancer(&[&pairs, &[]]);
+            balancer.loops[0].may_poll = may_poll;
+            balancer.plan_moves(LoopIndex(0), build_tasks(&pairs), true).len()
+        };
+        assert_eq!([false, true].map(count_moves), [0, 1]);
     }
 
     #[test]

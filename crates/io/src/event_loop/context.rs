@@ -38,11 +38,13 @@ pub(super) struct TaskHandle {
 pub(super) struct TaskFamily {
     pub volume: VolumeId,
     busy_nanoseconds: AtomicU64,
+    /// Counts the calls of [`Context::allow_polling`].
+    pub polling_request_count: AtomicU64,
 }
 
 impl TaskFamily {
     pub fn new(volume: VolumeId) -> Arc<Self> {
-        Arc::new(Self { volume, busy_nanoseconds: 0.into() })
+        Arc::new(Self { volume, busy_nanoseconds: 0.into(), polling_request_count: 0.into() })
     }
 
     pub fn record_turn(&self, duration: Duration) {
@@ -82,13 +84,10 @@ impl Context {
         self.sources.register_source(source, interest)
     }
 
-    /// Lets this task's event loop poll between frequent events for the next tens of milliseconds.
+    /// Lets the event loops of this task and its subtasks poll between frequent events, for the next tens of
+    /// milliseconds.
     pub fn allow_polling(&self) {
-        self.handle
-            .loops
-            .get_loop(self.handle.get_loop_index())
-            .has_polling_request
-            .store(true, Ordering::Relaxed);
+        self.handle.family.polling_request_count.fetch_add(1, Ordering::Relaxed);
     }
 
     /// Runs a task of the same volume, whose turns count toward this one's [`super::OffloadPolicy`].

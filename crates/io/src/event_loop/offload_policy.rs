@@ -18,9 +18,6 @@ const MIN_HOLD_DURATION: Duration = Duration::from_millis(200);
 const MAX_HOLD_DURATION: Duration = Duration::from_millis(12_800);
 const RESTART_PERIOD: Duration = Duration::from_millis(50);
 
-/// How long one report of a full queue lasts.
-const FULL_QUEUE_DURATION: Duration = Duration::from_millis(100);
-
 /// An instant, and the time in the turns of the task and its subtasks until then.
 #[derive(Clone, Copy)]
 struct Sample {
@@ -40,7 +37,6 @@ pub struct OffloadPolicy {
     hold_start: Option<Sample>,
     hold_duration: Duration,
     stopped_at: Option<Instant>,
-    full_queue_until: Instant,
 }
 
 impl OffloadPolicy {
@@ -51,14 +47,7 @@ impl OffloadPolicy {
             hold_start: None,
             hold_duration: MIN_HOLD_DURATION,
             stopped_at: None,
-            full_queue_until: now,
         }
-    }
-
-    /// A client keeps its queue full, so the latency of further tasks would lower its rate. The task
-    /// does not offload meanwhile.
-    pub fn record_full_queue(&mut self, now: Instant) {
-        self.full_queue_until = now + FULL_QUEUE_DURATION;
     }
 
     /// Call it in each turn. At the end of a window, it returns whether the task offloads in the next.
@@ -77,7 +66,6 @@ impl OffloadPolicy {
     fn end_window(&mut self, sample: Sample, has_idle_loop: impl FnOnce() -> bool) -> bool {
         let load = sample.compute_load_since(std::mem::replace(&mut self.window_start, sample));
         match self.hold_start {
-            _ if sample.time < self.full_queue_until => self.hold_start = None,
             None if load >= START_LOAD && has_idle_loop() => {
                 self.hold_duration = match self.stopped_at {
                     Some(stopped_at) if sample.time < stopped_at + RESTART_PERIOD => {
@@ -127,15 +115,6 @@ mod tests {
     fn load_between_the_two_limits_seldom_stops_offloading() {
         let decisions = run_windows(&mut OffloadPolicy::new(Instant::now()), [0.8, 0.8], 2000);
         assert_eq!(decisions.iter().filter(|is_offloading| !**is_offloading).count(), 7);
-    }
-
-    #[test]
-    fn task_does_not_offload_while_a_client_keeps_its_queue_full() {
-        let mut policy = OffloadPolicy::new(Instant::now());
-        assert_eq!(run_windows(&mut policy, [1.0, 2.5], 1), [true]);
-        policy.record_full_queue(policy.window_start.time);
-        let decisions = run_windows(&mut policy, [1.0, 2.5], 7);
-        assert_eq!(decisions.iter().position(|is_offloading| *is_offloading), Some(6));
     }
 
     #[test]

@@ -95,6 +95,10 @@ impl PollingPolicy {
         self.allowed_until = now + PERMISSION_DURATION;
     }
 
+    pub fn is_polling_allowed(&self, now: Instant) -> bool {
+        now < self.allowed_until
+    }
+
     pub fn record_polling(&mut self, duration: Duration) {
         // A longer poll has given its core to another thread.
         self.uncharged_duration += duration.min(self.poll_duration);
@@ -118,7 +122,7 @@ impl PollingPolicy {
     /// Returns `None` if the loop should sleep at once.
     pub fn get_poll_deadline(&self, now: Instant) -> Option<Instant> {
         let is_frequent = self.last_wait < MAX_WAIT_FACTOR * self.poll_duration;
-        let is_polling = now < self.allowed_until
+        let is_polling = self.is_polling_allowed(now)
             && is_frequent
             && self.is_within_budget
             && !self.is_contended

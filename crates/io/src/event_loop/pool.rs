@@ -191,7 +191,10 @@ impl Loops {
         let receiver = Receiver::new(context.get_waker().clone());
         let mailbox = receiver.mailbox.clone();
         let task = Box::new(TaskWithReceiver { task: create_task(&context, &mailbox)?, receiver });
-        self.deliver_task(index, TaskEntry { task, context, volume, deadline: None });
+        self.deliver_task(
+            index,
+            TaskEntry { task, context, volume, deadline: None, polling_request_count: 0 },
+        );
         Ok(mailbox)
     }
 

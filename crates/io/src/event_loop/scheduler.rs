@@ -74,6 +74,8 @@ pub(super) struct TaskEntry {
     pub volume: VolumeId,
     /// The task's entry in `timers`. It may be earlier than the task last asked for.
     pub deadline: Option<Instant>,
+    /// That of the task's family, in the task's latest turn.
+    pub polling_request_count: u64,
 }
 
 struct Scheduler {
@@ -132,6 +134,11 @@ impl Scheduler {
         self.load_meter.record_turn(id, entry.volume, ended_at - started_at);
         entry.context.handle.family.record_turn(MAX_COUNTED_TURN.min(ended_at - started_at));
         self.turn_recorder.record_sample(ended_at - started_at);
+        let request_count =
+            entry.context.handle.family.polling_request_count.load(Ordering::Relaxed);
+        if std::mem::replace(&mut entry.polling_request_count, request_count) != request_count {
+            self.poller.policy.allow_polling(ended_at);
+        }
         match turn {
             // A busy task postpones its deadline in every turn. Keeping the earlier one costs a
             // spurious turn, and saves all of those updates.
@@ -205,6 +212,7 @@ impl Scheduler {
         let Some(sample) = self.load_meter.poll_sample(now) else { return };
         let mut loads = self.loops.list_loads(now);
         loads[self.index.0] = sample.loop_load;
+        loads[self.index.0].may_poll = self.poller.policy.is_polling_allowed(now);
         let mut balancer = Balancer::new(loads);
         self.poller.policy.record_load(now, self.index, &balancer);
         for (id, index) in balancer.plan_moves(self.index, sample.task_loads, sample.allows_packing)

@@ -13,9 +13,6 @@ use super::link_task::{LinkTask, SharedLink};
 use super::{Link, LinkError};
 use crate::{Context, lock_mutex};
 
-/// A link with less traffic between two calls of `set_offloaded` is not worth a task.
-const MIN_OFFLOADED_BYTES: usize = 512 << 10;
-
 /// Its owner uses it as a [`Link`]. It sends messages of type `S`, and receives those of type `R`.
 pub struct OffloadableLink<S, R> {
     context: Context,
@@ -24,8 +21,6 @@ pub struct OffloadableLink<S, R> {
     incoming: VecDeque<Frame<R>>,
     /// It follows the frames in `incoming`.
     error: Option<LinkError>,
-    /// Since the last `set_offloaded`, while the owner has the link.
-    transferred_bytes: usize,
 }
 
 enum Location<S, R> {
@@ -72,7 +67,6 @@ impl<S: Message + Send + 'static, R: Message + Send + 'static> OffloadableLink<S
             location: Location::Owner(link),
             incoming: VecDeque::new(),
             error: None,
-            transferred_bytes: 0,
         }
     }
 
@@ -82,9 +76,8 @@ impl<S: Message + Send + 'static, R: Message + Send + 'static> OffloadableLink<S
     /// The owner also takes the link from a subtask that has had no turn since the previous call.
     /// A delay of that task's event loop would otherwise pass for one of the peer.
     pub fn set_offloaded(&mut self, is_offloaded: bool) {
-        let is_active = std::mem::take(&mut self.transferred_bytes) >= MIN_OFFLOADED_BYTES;
         let result = match std::mem::replace(&mut self.location, Location::Closed) {
-            Location::Owner(link) if is_offloaded && is_active => self.start_subtask(link),
+            Location::Owner(link) if is_offloaded => self.start_subtask(link),
             Location::Subtask(task) if !(is_offloaded && task.check_progress()) => {
                 self.stop_subtask(task)
             }
@@ -164,7 +157,7 @@ impl<S: Message + Send + 'static, R: Message + Send + 'static> OffloadableLink<S
     pub fn receive(&mut self) -> Result<(), LinkError> {
         match &mut self.location {
             _ if !self.incoming.is_empty() => {}
-            Location::Owner(link) => self.transferred_bytes += link.receive()?,
+            Location::Owner(link) => _ = link.receive()?,
             Location::Subtask(task) => {
                 let mut queues = lock_mutex(&task.shared.queues);
                 std::mem::swap(&mut self.incoming, &mut queues.incoming);
@@ -194,11 +187,7 @@ impl<S: Message + Send + 'static, R: Message + Send + 'static> OffloadableLink<S
 
     pub fn queue_frame(&mut self, mut frame: Frame<S>) {
         match &mut self.location {
-            Location::Owner(link) => {
-                let previous_bytes = link.queued_bytes();
-                link.queue_frame(frame);
-                self.transferred_bytes += link.queued_bytes() - previous_bytes;
-            }
+            Location::Owner(link) => link.queue_frame(frame),
             Location::Subtask(task) => {
                 frame.message.visit_data(|data| task.outgoing_bytes += data.bytes.len());
                 task.outgoing.push(frame);

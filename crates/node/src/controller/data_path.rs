@@ -22,6 +22,7 @@ use super::link_authorization::LinkAuthorization;
 use super::local_client::LocalClient;
 use super::nbd_task::NbdTask;
 use super::pipeline::{ClientInput, create_pipeline};
+use super::replica_link::LinkDialer;
 use super::shard_task::{ShardConfig, ShardInput, ShardTask};
 use super::vhost_queue_task::{CopyPause, VhostQueueTask};
 
@@ -95,8 +96,11 @@ impl DataPath {
                 limits: context.shard_limits,
                 copy_budget: context.copy_budget.clone(),
                 memory: MemoryAccount::new(&shard_memory),
-                connector: context.connector.clone(),
-                authorization: data_path.authorization.clone(),
+                dialer: LinkDialer {
+                    volume: data_path.volume,
+                    settings: context.link_settings.clone(),
+                    authorization: data_path.authorization.clone(),
+                },
                 reports: report_sender.clone(),
             };
             let mailbox = context

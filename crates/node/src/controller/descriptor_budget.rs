@@ -1,7 +1,8 @@
 //! Reserves file descriptors for the clients of the volumes that the node already has.
 
 use pipevol_api::StoreLimit;
-use rustix::process::{Resource, getrlimit};
+
+use crate::descriptor_limit::{get_channel_limit, get_descriptor_limit};
 
 /// For Tokio, listeners, locks and connections to managers.
 const BASE_DESCRIPTOR_COUNT: u64 = 32;
@@ -11,8 +12,10 @@ const DESCRIPTORS_PER_STORE: u64 = 4;
 
 /// The manager assigns no further volume once the node's volumes have this many stores.
 pub(super) fn get_store_limit(event_loop_count: usize) -> StoreLimit {
-    let max_descriptor_count = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-    let base_count = BASE_DESCRIPTOR_COUNT + DESCRIPTORS_PER_EVENT_LOOP * event_loop_count as u64;
+    let max_descriptor_count = get_descriptor_limit();
+    let base_count = BASE_DESCRIPTOR_COUNT
+        + get_channel_limit()
+        + DESCRIPTORS_PER_EVENT_LOOP * event_loop_count as u64;
     let max_store_count = max_descriptor_count.saturating_sub(base_count) / DESCRIPTORS_PER_STORE;
     StoreLimit { max_store_count, max_descriptor_count }
 }

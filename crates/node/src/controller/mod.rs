@@ -9,6 +9,7 @@ mod assignment_cache;
 mod background_client;
 mod backup_jobs;
 mod batch_timer;
+mod channel_policy;
 mod connection_set;
 mod data_path;
 mod descriptor_budget;
@@ -22,6 +23,7 @@ mod nbd_negotiation;
 mod nbd_prover;
 mod nbd_task;
 mod pipeline;
+mod replica_link;
 mod shard_task;
 mod supervisor;
 mod vhost_queue_task;
@@ -39,6 +41,7 @@ use pipevol_api::{
 };
 use pipevol_io::{EventLoopPool, LinkConnector};
 use pipevol_protocol::{BootId, Checksum};
+use pipevol_replication::channels::MAX_CHANNEL_COUNT;
 use pipevol_replication::{CopyBudget, ShardLimits};
 use pipevol_supervision::pipeline::MemoryBudget;
 use tokio::net::TcpListener;
@@ -46,7 +49,9 @@ use tokio::net::TcpListener;
 use self::assignment_cache::AssignmentCache;
 use self::listener::SocketDirectory;
 use self::memory_release::{compute_default_budget_bytes, release_memory_after_bursts};
+use self::replica_link::LinkSettings;
 use self::supervisor::Supervisor;
+use crate::descriptor_limit::create_channel_permits;
 use crate::directory::{compute_lock_id, lock_directory};
 use crate::health::{HealthListenError, start_health_server};
 use crate::stage_reporter::start_stage_reporter;
@@ -72,7 +77,7 @@ struct NodeContext {
     boot_id: Option<BootId>,
     event_loops: Arc<EventLoopPool>,
     credential: TlsCredential,
-    connector: LinkConnector,
+    link_settings: LinkSettings,
     memory_budget: Arc<MemoryBudget>,
     copy_budget: CopyBudget,
     shard_limits: ShardLimits,
@@ -114,7 +119,11 @@ pub async fn run_controller(
     let context = NodeContext {
         agent: NodeAgent::start(node, cluster, &credential, registration, report)?,
         event_loops: event_loops.into(),
-        connector: LinkConnector::new(cluster.encrypt_loopback),
+        link_settings: LinkSettings {
+            connector: LinkConnector::new(cluster.encrypt_loopback),
+            channel_permits: create_channel_permits(),
+            min_channel_count: config.min_channel_count.unwrap_or(0).min(MAX_CHANNEL_COUNT),
+        },
         boot_id,
         credential,
         memory_budget: memory_budget.clone(),

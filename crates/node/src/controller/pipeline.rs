@@ -5,9 +5,7 @@ use std::time::Instant;
 use pipevol_io::{Context, Mailbox};
 use pipevol_protocol::{ShardIndex, VolumeId};
 use pipevol_replication::{ClientId, ShardReply, ShardRequest};
-use pipevol_supervision::pipeline::{
-    self, ClientSettings, PipelineConfig, PipelineOutput, PollingScope,
-};
+use pipevol_supervision::pipeline::{self, ClientSettings, PipelineConfig, PipelineOutput};
 
 use super::batch_timer::BatchTimer;
 use super::shard_task::ShardInput;
@@ -72,9 +70,9 @@ impl PipelineOutput for ShardMailboxes {
         self.shards.iter_mut().for_each(|(shard, batch)| shard.send_batch(batch));
     }
 
-    fn allow_polling(&mut self, scope: PollingScope) {
+    fn allow_polling(&mut self) {
         self.context.allow_polling();
-        self.shards.iter_mut().for_each(|(_, batch)| batch.push(ShardInput::AllowPolling(scope)));
+        self.shards.iter_mut().for_each(|(_, batch)| batch.push(ShardInput::AllowPolling));
     }
 
     fn record_admission(&mut self, now: Instant, received_at: Instant) {

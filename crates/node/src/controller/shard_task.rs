@@ -2,20 +2,17 @@
 
 use std::time::Instant;
 
-use pipevol_io::{
-    Context, LinkConnector, LinkError, Mailbox, OffloadPolicy, OffloadableLink, Task, Turn,
-};
-use pipevol_protocol::{Epoch, Frame, Request, Response, ShardIndex, ShardKey, StageScope};
+use pipevol_io::{Context, Mailbox, OffloadPolicy, Task, Turn};
+use pipevol_protocol::{Epoch, Frame, Request, ShardIndex, ShardKey};
 use pipevol_replication::{
-    ClientId, CopyBudget, LinkId, ShardAction, ShardCommand, ShardController, ShardLimits,
-    ShardReport, ShardRequest,
+    ClientId, CopyBudget, ShardAction, ShardCommand, ShardController, ShardLimits, ShardReport,
+    ShardRequest,
 };
-use pipevol_supervision::pipeline::{MemoryAccount, PollingScope};
+use pipevol_supervision::pipeline::MemoryAccount;
 use tokio::sync::mpsc;
 
-use super::link_authorization::LinkAuthorization;
 use super::pipeline::ClientInput;
-use crate::link_timer::LinkTimer;
+use super::replica_link::{LinkDialer, ReplicaLink};
 
 pub enum ShardInput {
     Request(ShardRequest),
@@ -25,7 +22,7 @@ pub enum ShardInput {
     /// See [`ShardController::add_background_client`].
     MeasureLinks(ClientId),
     /// A client's rate depends on the latency of its requests.
-    AllowPolling(PollingScope),
+    AllowPolling,
     Exit,
 }
 
@@ -34,8 +31,7 @@ pub struct ShardConfig {
     pub limits: ShardLimits,
     pub copy_budget: CopyBudget,
     pub memory: MemoryAccount,
-    pub connector: LinkConnector,
-    pub authorization: LinkAuthorization,
+    pub dialer: LinkDialer,
     pub reports: mpsc::UnboundedSender<(ShardIndex, ShardReport)>,
 }
 
@@ -43,12 +39,6 @@ struct ClientRoute {
     id: ClientId,
     mailbox: Mailbox<ClientInput>,
     replies: Vec<ClientInput>,
-}
-
-struct ReplicaLink {
-    id: LinkId,
-    link: OffloadableLink<Request, Response>,
-    timer: LinkTimer,
 }
 
 pub struct ShardTask {
@@ -77,38 +67,23 @@ impl Task for ShardTask {
                 self.clients.retain(|client| client.id != id);
                 self.controller.handle_client_closed(id);
             }
-            ShardInput::AllowPolling(PollingScope::Controller) => self.context.allow_polling(),
-            ShardInput::AllowPolling(PollingScope::AllNodes) => {
-                self.offload_policy.record_full_queue(now);
+            ShardInput::AllowPolling => {
                 self.context.allow_polling();
-                for ReplicaLink { link, .. } in &mut self.links {
-                    link.queue_frame(Frame::new(Epoch::default(), Request::AllowPolling));
+                for ReplicaLink { connections, .. } in &mut self.links {
+                    connections.queue_frame(Frame::new(Epoch::default(), Request::AllowPolling));
                 }
             }
             ShardInput::MeasureLinks(id) => self.controller.add_background_client(id),
-            ShardInput::Exit => {
-                self.is_exiting = true;
-                // The last turn sends what the sockets accept.
-                self.links.iter_mut().for_each(|entry| entry.link.set_offloaded(false));
-            }
+            ShardInput::Exit => self.is_exiting = true,
         }
     }
 
     fn run_turn(&mut self) -> Turn {
-        if let Some(is_offloaded) = self.offload_policy.poll_decision(Instant::now(), &self.context)
-        {
-            self.links.iter_mut().for_each(|entry| entry.link.set_offloaded(is_offloaded));
-        }
-        self.visit_links(|_, entry| entry.link.receive());
+        self.update_subtasks(Instant::now());
+        self.links.iter_mut().for_each(|link| link.connections.receive());
         // The write fence needs an instant after the requests of this turn arrived.
         let now = Instant::now();
-        self.visit_links(|controller, ReplicaLink { id, link, timer }| {
-            while let Some(frame) = link.poll_frame()? {
-                timer.record_response(&frame);
-                controller.handle_response(now, *id, frame);
-            }
-            Ok(())
-        });
+        self.deliver_responses(now);
         if self.controller.poll_timeout().is_some_and(|deadline| deadline <= now) {
             self.controller.handle_timeout(now);
         }
@@ -119,19 +94,17 @@ impl Task for ShardTask {
         self.config.memory.set_usage(self.controller.get_memory_bytes());
         // Replies leave first, so that other event loops send them during the calls below.
         self.clients.iter_mut().for_each(|client| client.mailbox.send_batch(&mut client.replies));
-        let link_count = self.links.len();
+        if self.is_exiting {
+            // The last turn sends what the sockets accept.
+            self.links.iter_mut().for_each(|link| link.connections.start_closing());
+        }
         // One bounded write for each link, so that a deep queue delays no other volume for long.
         let mut can_send_more = false;
-        self.visit_links(|_, entry| {
-            entry.link.send_batch().map(|can_send| can_send_more |= can_send)
-        });
+        self.links.iter_mut().for_each(|link| can_send_more |= link.connections.send_batch());
 
         if self.is_exiting {
             Turn::Exit
-        } else if can_send_more
-            || self.links.len() < link_count
-            || self.links.iter().any(|entry| entry.link.is_readable())
-        {
+        } else if can_send_more || self.links.iter().any(|link| link.connections.is_readable()) {
             Turn::Yield
         } else {
             let deadlines = [self.controller.poll_timeout(), self.offload_policy.poll_timeout()];
@@ -153,16 +126,32 @@ impl ShardTask {
         }
     }
 
-    /// Closes each link for which `visitor` fails.
-    fn visit_links(
-        &mut self,
-        mut visitor: impl FnMut(&mut ShardController, &mut ReplicaLink) -> Result<(), LinkError>,
-    ) {
-        self.links.retain_mut(|entry| {
-            let Err(error) = visitor(&mut self.controller, entry) else { return true };
-            tracing::debug!(key = ?self.config.key, %error, "replica link closed");
-            self.controller.handle_link_closed(Instant::now(), entry.id);
-            false
+    fn update_subtasks(&mut self, now: Instant) {
+        let Some(is_offloaded) = self.offload_policy.poll_decision(now, &self.context) else {
+            return;
+        };
+        for link in &mut self.links {
+            link.set_offloaded(now, &self.context, &self.config.dialer, is_offloaded);
+        }
+    }
+
+    /// Drops each link that has failed.
+    fn deliver_responses(&mut self, now: Instant) {
+        self.links.retain_mut(|ReplicaLink { id, connections, timer, .. }| {
+            loop {
+                match connections.poll_frame() {
+                    Ok(Some(frame)) => {
+                        timer.record_response(&frame);
+                        self.controller.handle_response(now, *id, frame);
+                    }
+                    Ok(None) => return true,
+                    Err(error) => {
+                        tracing::debug!(key = ?self.config.key, %error, "replica link closed");
+                        self.controller.handle_link_closed(now, *id);
+                        return false;
+                    }
+                }
+            }
         });
     }
 
@@ -177,24 +166,18 @@ impl ShardTask {
             }
             ShardAction::Send { link, frame } => {
                 if let Some(entry) = self.links.iter_mut().find(|entry| entry.id == link) {
-                    entry.timer.record_request(now, &frame);
-                    entry.link.queue_frame(frame);
+                    entry.timer.record_request(now, frame.epoch, &frame.message);
+                    entry.connections.queue_frame(frame);
                 }
             }
             ShardAction::Connect { link, disk, address } => {
-                let target = self.config.authorization.build_target(disk, address);
-                let scope = StageScope::for_replica(self.config.key.volume, disk);
-                let connecting = self.config.connector.connect(&self.context, target);
-                self.links.push(ReplicaLink {
-                    id: link,
-                    link: OffloadableLink::new(&self.context, connecting),
-                    timer: LinkTimer::for_controller(&self.context, scope),
-                });
+                let dialer = &self.config.dialer;
+                self.links.push(ReplicaLink::new(&self.context, dialer, link, disk, address));
             }
             ShardAction::Close { link } => {
                 for mut entry in self.links.extract_if(.., |entry| entry.id == link) {
-                    entry.link.set_offloaded(false);
-                    let _ = entry.link.flush();
+                    entry.connections.start_closing();
+                    entry.connections.flush();
                 }
             }
             ShardAction::Report(report) => {

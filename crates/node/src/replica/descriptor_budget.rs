@@ -1,8 +1,9 @@
-//! Divides the process's file descriptors. One half is for the disks' file caches, and the other for
-//! links and for the files that a store opens briefly.
+//! Divides the process's file descriptors. One half is for the disks' file caches and for channels, and the
+//! other for links and for the files that a store opens briefly.
 
 use pipevol_api::StoreLimit;
-use rustix::process::{Resource, getrlimit};
+
+use crate::descriptor_limit::{get_channel_limit, get_descriptor_limit};
 
 /// For all disks together.
 const MAX_CACHED_FILE_COUNT: u64 = 1 << 16;
@@ -11,13 +12,10 @@ const BASE_DESCRIPTOR_COUNT: u64 = 64;
 /// Two links during a takeover, a directory and an uncached file.
 const DESCRIPTORS_PER_STORE: u64 = 4;
 
-fn get_descriptor_limit() -> u64 {
-    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
-}
-
 /// The size of each disk's file cache.
 pub(super) fn get_cached_file_limit(disk_count: usize) -> usize {
-    MAX_CACHED_FILE_COUNT.min(get_descriptor_limit() / 2) as usize / disk_count.max(1)
+    let file_count = get_descriptor_limit() / 2 - get_channel_limit();
+    MAX_CACHED_FILE_COUNT.min(file_count) as usize / disk_count.max(1)
 }
 
 /// The manager places no replica beyond this limit.

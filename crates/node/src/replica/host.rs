@@ -10,12 +10,14 @@ use pipevol_api::{
     Assignments, FaultSettings, NodeAgent, ReplicaConfig, ReplicaDeletion, StallKind, TlsCredential,
 };
 use pipevol_io::{AcceptedLink, DiskFaults, EventLoopPool, Link, Mailbox, Stall, lock_mutex};
-use pipevol_protocol::{DiskId, Frame, Refusal, Response, ShardKey, StageScope, StoreSummary};
+use pipevol_protocol::{
+    DiskId, Frame, Refusal, Request, Response, ShardKey, StageScope, StoreSummary,
+};
 use pipevol_replication::copy_budget::LoadMeter;
 use pipevol_replication::{LoadMeters, ReplicaShardConfig};
 use pipevol_store::IndexCache;
 use pipevol_supervision::StoreInventory;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::task::JoinSet;
 
 use super::ReplicaError;
@@ -24,7 +26,8 @@ use super::disk_opener::OpenedDisk;
 use super::disk_set::{DiskChange, DiskSet};
 use super::link_authorization::authorize_link;
 use super::mount_instance::find_mount_instance;
-use super::shard_task::{ShardMessage, ShardTask, SummarySender};
+use super::shard_task::{JoiningChannel, ShardMessage, ShardTask, SummarySender};
+use crate::descriptor_limit::create_channel_permits;
 use crate::memory_size::{
     MIN_INDEX_CACHE_BYTES, compute_buffer_share_bytes, compute_index_cache_bytes,
 };
@@ -36,6 +39,7 @@ pub(super) struct ReplicaHost {
     index_cache: IndexCache,
     is_cache_size_configured: bool,
     link_meter: LoadMeter,
+    channel_permits: Arc<Semaphore>,
     agent: NodeAgent,
     credential: TlsCredential,
     assignments: Arc<Assignments>,
@@ -67,6 +71,7 @@ impl ReplicaHost {
             index_cache: IndexCache::new(config.index_cache_bytes.unwrap_or(MIN_INDEX_CACHE_BYTES)),
             is_cache_size_configured: config.index_cache_bytes.is_some(),
             link_meter: LoadMeter::default(),
+            channel_permits: create_channel_permits(),
             assignments: agent.get_assignments(),
             agent,
             credential,
@@ -124,9 +129,20 @@ impl ReplicaHost {
         if self.disks.find_disk(disk).is_none() {
             return Link::refuse_stream(stream, build_refusal(Refusal::UnknownDisk));
         }
-        if self.assignments.permits_replica(disk, key.volume)
-            && !self.running_deletions.contains(disk, key.volume)
+        if !self.assignments.permits_replica(disk, key.volume)
+            || self.running_deletions.contains(disk, key.volume)
         {
+            return;
+        }
+        if let Request::JoinChannel(request) = frame.message {
+            // A channel starts no task. If it is dropped here, its link continues without it.
+            if let Some(handle) = self.shards.get(&(disk, key))
+                && let Ok(permit) = self.channel_permits.clone().try_acquire_owned()
+            {
+                let channel = JoiningChannel { stream, epoch: frame.epoch, request, permit };
+                handle.mailbox.send(ShardMessage::AddChannel(Box::new(channel)));
+            }
+        } else {
             self.send_to_shard(disk, key, ShardMessage::AddLink(stream, Box::new(frame)));
         }
     }

@@ -1,8 +1,8 @@
-//! Checks the identity and the grant of the controller at the other end of a new link.
+//! Checks the identity and the grant of the controller at the other end of a new link or channel.
 
 use pipevol_api::{Assignments, Claims, Grant, Subject, TlsCredential};
 use pipevol_io::AcceptedLink;
-use pipevol_protocol::{DiskId, OpenRequest, Request, ShardKey};
+use pipevol_protocol::{DiskId, JoinRequest, OpenRequest, Request, ShardKey};
 
 /// Returns the store that the link asks for, if its controller may open it in that epoch.
 pub(super) fn authorize_link(
@@ -10,8 +10,10 @@ pub(super) fn authorize_link(
     credential: &TlsCredential,
     assignments: &Assignments,
 ) -> Result<(DiskId, ShardKey), String> {
-    let Request::Open(OpenRequest { disk, key, .. }) = link.first_frame.message else {
-        return Err("the first request must be Open".into());
+    let (Request::Open(OpenRequest { disk, key, .. })
+    | Request::JoinChannel(JoinRequest { disk, key, .. })) = link.first_frame.message
+    else {
+        return Err("the first request must be Open or JoinChannel".into());
     };
     let subject = Claims::from_certificate(&link.certificate).map(|claims| claims.subject);
     let Some(Subject::Node(controller)) = &subject else {

@@ -6,17 +6,19 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use pipevol_io::{
-    Context, DiskQueue, Link, LinkError, LinkStream, OffloadPolicy, OffloadableLink, Task, Turn,
-    lock_mutex,
+    Context, DiskQueue, Link, LinkError, LinkStream, OffloadPolicy, Task, Turn, lock_mutex,
 };
 use pipevol_protocol::{
-    DiskId, Frame, Message, Request, Response, ShardKey, StageScope, StoreSummary,
+    DiskId, Epoch, Frame, JoinRequest, Message, Request, Response, ShardKey, StageScope,
+    StoreSummary, VerifiedRequest,
 };
+use pipevol_replication::channels::ChannelError;
 use pipevol_replication::{LinkId, ReplicaAction, ReplicaShard, ReplicaShardConfig};
 use tokio::sync::mpsc;
 
 use super::disk_monitor::DiskMonitor;
 use super::witness_directory::SharedWitness;
+use crate::link_connections::{ChannelPermit, LinkConnections, LinkFailure};
 use crate::link_timer::LinkTimer;
 
 const MAX_FRAMES_PER_TURN: usize = 128;
@@ -35,12 +37,21 @@ pub(super) type SummarySender = mpsc::UnboundedSender<(DiskId, ShardKey, Option<
 pub(super) enum ShardMessage {
     /// A new link with its `Open` frame.
     AddLink(LinkStream, Box<Frame<Request>>),
+    AddChannel(Box<JoiningChannel>),
     /// Read the disk's free space and injected faults again.
     Refresh,
     Inspect,
     CloseLinks,
     AnnounceStop,
     Stop,
+}
+
+/// A new connection whose first frame is a `JoinChannel`.
+pub(super) struct JoiningChannel {
+    pub stream: LinkStream,
+    pub epoch: Epoch,
+    pub request: JoinRequest,
+    pub permit: ChannelPermit,
 }
 
 pub(super) struct ShardTask {
@@ -57,17 +68,15 @@ pub(super) struct ShardTask {
 }
 
 struct LinkEntry {
-    link: OffloadableLink<Response, Request>,
+    link: LinkConnections<Response, VerifiedRequest>,
     timer: LinkTimer,
-    /// The last turn ended at its limit of frames or blocks.
-    has_buffered_frames: bool,
     /// Set once the shard has closed the link.
     close_deadline: Option<Instant>,
 }
 
 impl LinkEntry {
     fn has_input(&self) -> bool {
-        (self.has_buffered_frames || self.link.is_readable())
+        self.link.is_readable()
             && self.close_deadline.is_none()
             && !self.link.has_queued_bytes(MAX_QUEUED_BYTES)
     }
@@ -77,28 +86,25 @@ impl LinkEntry {
         id: LinkId,
         shard: &mut ReplicaShard,
         mut allow_polling: impl FnMut(),
-    ) -> Result<(), LinkError> {
-        if !std::mem::take(&mut self.has_buffered_frames) {
-            self.link.receive()?;
-        }
-
+    ) -> Result<(), LinkFailure> {
+        self.link.receive();
         let now = Instant::now();
         let (mut frame_count, mut block_count) = (0, 0);
         while frame_count < MAX_FRAMES_PER_TURN && block_count < MAX_BLOCKS_PER_TURN {
             let Some(mut frame) = self.link.poll_frame()? else { return Ok(()) };
             frame_count += 1;
             frame.message.visit_data(|data| block_count += data.block_count());
-            self.timer.record_request(now, &frame);
-            match frame.message {
+            self.timer.record_request(now, frame.epoch, frame.message.get_request());
+            match frame.message.get_request() {
                 // The link's grant covers only the epoch of its first frame.
                 Request::Open(_) => {
-                    return Err(io::Error::other("the controller sent a second Open").into());
+                    let error = io::Error::other("the controller sent a second Open");
+                    return Err(LinkFailure::Connection(error.into()));
                 }
                 Request::AllowPolling => allow_polling(),
-                _ => shard.handle_request(now, id, frame),
+                _ => shard.handle_verified_request(now, id, frame),
             }
         }
-        self.has_buffered_frames = true;
         Ok(())
     }
 }
@@ -129,16 +135,25 @@ impl ShardTask {
 
     fn add_link(&mut self, now: Instant, stream: LinkStream, frame: Frame<Request>) {
         let link = match Link::new(&self.context, stream) {
-            Ok(link) => OffloadableLink::new(&self.context, link),
+            Ok(link) => LinkConnections::new(&self.context, link),
             Err(error) => return tracing::warn!(%error, "cannot register a link"),
         };
         self.last_link_id = self.last_link_id.successor();
         let scope = StageScope::for_replica(self.key.volume, self.monitor.directory.id);
         let timer = LinkTimer::for_replica(&self.context, scope);
-        let entry = LinkEntry { link, timer, has_buffered_frames: false, close_deadline: None };
+        let entry = LinkEntry { link, timer, close_deadline: None };
         self.links.insert(self.last_link_id, entry);
         self.shard.handle_space_change(now);
         self.shard.handle_request(now, self.last_link_id, frame);
+    }
+
+    fn add_channel(&mut self, JoiningChannel { stream, epoch, request, permit }: JoiningChannel) {
+        let id = self.shard.find_channel_link(epoch, &request);
+        let Some(entry) = id.and_then(|id| self.links.get_mut(&id)) else { return };
+        match Link::new(&self.context, stream) {
+            Ok(channel) => entry.link.accept_channel(permit, channel),
+            Err(error) => tracing::warn!(%error, "cannot register a channel"),
+        }
     }
 
     fn update_subtasks(&mut self, now: Instant) {
@@ -153,7 +168,6 @@ impl ShardTask {
 
     fn receive_requests(&mut self) {
         let mut allow_polling = || {
-            self.offload_policy.record_full_queue(Instant::now());
             self.context.allow_polling();
             self.disk_queue.allow_polling();
         };
@@ -184,7 +198,7 @@ impl ShardTask {
                 ReplicaAction::Close { link } => {
                     if let Some(entry) = self.links.get_mut(&link) {
                         entry.close_deadline = Some(now + CLOSE_TIMEOUT);
-                        entry.link.set_offloaded(false);
+                        entry.link.start_closing();
                     }
                 }
             }
@@ -206,9 +220,9 @@ impl ShardTask {
     }
 
     fn send_responses(&mut self, now: Instant) {
-        self.links.retain(|id, LinkEntry { link, close_deadline, .. }| {
-            check_link_result(&mut self.shard, *id, link.flush())
-                && close_deadline.is_none_or(|deadline| now < deadline && link.has_queued_bytes(1))
+        self.links.retain(|_, LinkEntry { link, close_deadline, .. }| {
+            link.flush();
+            close_deadline.is_none_or(|deadline| now < deadline && link.has_queued_bytes(1))
         });
     }
 
@@ -230,10 +244,17 @@ impl ShardTask {
 }
 
 /// Returns whether the link is still usable, and tells `shard` if it is not.
-fn check_link_result(shard: &mut ReplicaShard, id: LinkId, result: Result<(), LinkError>) -> bool {
+fn check_link_result(
+    shard: &mut ReplicaShard,
+    id: LinkId,
+    result: Result<(), LinkFailure>,
+) -> bool {
     match result {
         Ok(()) => return true,
-        Err(LinkError::Io(error)) => tracing::debug!(%error, "a link was closed"),
+        Err(
+            error @ (LinkFailure::Connection(LinkError::Io(_))
+            | LinkFailure::Channels(ChannelError::Closed(_))),
+        ) => tracing::debug!(%error, "a link was closed"),
         Err(error) => tracing::warn!(%error, "closing a link"),
     }
     shard.handle_link_closed(id);
@@ -246,6 +267,7 @@ impl Task for ShardTask {
     fn handle_message(&mut self, now: Instant, message: ShardMessage) {
         match message {
             ShardMessage::AddLink(stream, frame) => self.add_link(now, stream, *frame),
+            ShardMessage::AddChannel(channel) => self.add_channel(*channel),
             ShardMessage::Refresh => self.shard.handle_space_change(now),
             ShardMessage::Inspect => self.shard.inspect_store(now),
             ShardMessage::CloseLinks => {

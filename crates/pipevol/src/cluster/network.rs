@@ -41,7 +41,9 @@ struct Shared {
 #[derive(Default)]
 struct Faults {
     cuts: BTreeSet<Direction>,
-    reset_counts: BTreeMap<Direction, u64>,
+    /// The open connections, in the order of their dials, each from its client to its server. A reset removes one.
+    connections: BTreeMap<u64, Direction>,
+    dial_count: u64,
 }
 
 impl Network {
@@ -86,9 +88,17 @@ impl Network {
     pub fn reset(&self, first: &str, second: &str) {
         let directions = self.list_directions(first, second);
         self.shared.faults.send_modify(|faults| {
-            for direction in directions {
-                *faults.reset_counts.entry(direction).or_default() += 1;
-            }
+            faults.connections.retain(|_, direction| !directions.contains(direction));
+        });
+    }
+
+    /// As [`Self::reset`], for only the newest connection from `client` to `server`.
+    pub fn reset_newest_connection(&self, client: &str, server: &str) {
+        let [direction, _] = self.list_directions(client, server);
+        self.shared.faults.send_modify(|Faults { connections, .. }| {
+            let newest = connections.iter().rfind(|(_, other)| **other == direction);
+            let id = *newest.unwrap_or_else(|| panic!("{client} has no connection to {server}")).0;
+            connections.remove(&id);
         });
     }
 
@@ -131,8 +141,13 @@ async fn relay_connection(
     let (forward, backward) = ((source_index, target_index), (target_index, source_index));
 
     let mut faults = shared.faults.subscribe();
-    let reset_count = faults.borrow().reset_counts.get(&forward).copied();
-    let is_reset = |faults: &Faults| faults.reset_counts.get(&forward).copied() != reset_count;
+    let mut id = 0;
+    shared.faults.send_modify(|faults| {
+        faults.dial_count += 1;
+        id = faults.dial_count;
+        faults.connections.insert(id, forward);
+    });
+    let is_reset = |faults: &Faults| !faults.connections.contains_key(&id);
     let relay = async {
         wait_for_delivery(shared, forward).await;
         let mut server = TcpStream::connect(target).await?;
@@ -146,11 +161,13 @@ async fn relay_connection(
         )?;
         Ok(())
     };
-    tokio::select! {
+    let result = tokio::select! {
         biased;
         _ = faults.wait_for(is_reset) => Err(io::ErrorKind::ConnectionReset.into()),
         result = relay => result,
-    }
+    };
+    shared.faults.send_modify(|faults| _ = faults.connections.remove(&id));
+    result
 }
 
 async fn relay_bytes(

@@ -6,6 +6,7 @@ mod abandoned_writes;
 mod advice;
 mod backups;
 mod bench;
+mod channels;
 mod clients;
 mod commands;
 mod compatibility;

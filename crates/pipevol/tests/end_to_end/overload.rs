@@ -172,6 +172,18 @@ fn controller_node_refuses_volumes_before_it_exhausts_its_descriptors() {
 }
 
 #[test]
+fn links_work_without_the_channels_that_a_replica_node_has_no_descriptors_for() {
+    let cluster = TestCluster::start_with_options("overrides.controller.min_channel_count = 3");
+    let _daemon = restart_with_descriptor_limit(&cluster, "replica", 160);
+    let volume = cluster.create_named_volume("db", "--size 1G --shards 4");
+    let load = volume.start_load();
+    cluster.wait_for_connection_count("replica-2", 4 + 12);
+    cluster.wait_for_connection_count("replica-1", 4 + 160 / 16);
+    load.stop_without_errors();
+    assert_eq!(volume.get_info().eviction_count, 0);
+}
+
+#[test]
 fn replica_node_refuses_volumes_before_it_exhausts_its_descriptors() {
     let cluster = TestCluster::start();
     let _daemon = restart_with_descriptor_limit(&cluster, "replica", 192);

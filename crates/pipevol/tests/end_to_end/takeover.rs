@@ -98,6 +98,20 @@ fn controller_cut_off_with_one_replica_serves_no_old_data() {
     check_forced_takeover(&cluster, || isolate_first_host(&cluster), || {});
 }
 
+#[test]
+fn controller_cut_off_with_open_channels_serves_no_old_data() {
+    let cluster = TestCluster::start_with_options(
+        "controller_count = 2\nhas_proxies = true\noverrides.controller.min_channel_count = 2",
+    );
+    // Each of the two shards has its first connection and two channels.
+    let isolate_controller = || {
+        cluster.wait_for_connection_count("replica-1", 6);
+        isolate_first_host(&cluster);
+    };
+    check_forced_takeover(&cluster, isolate_controller, || {});
+    REPLICAS.iter().for_each(|node| cluster.wait_for_connection_count(node, 6));
+}
+
 fn isolate_first_host(cluster: &TestCluster) {
     for node in ["manager-1", "controller-2", "replica-2", "replica-3"] {
         FIRST_HOST.iter().for_each(|isolated| cluster.get_network().cut(isolated, node));

@@ -201,6 +201,10 @@ impl<S: SentMessage, R: ReceivedMessage> ChannelSet<S, R> {
         self.channels.iter().filter(|(_, state)| is_counted(*state)).count()
     }
 
+    pub fn has_joined_channel(&self) -> bool {
+        self.channels.iter().any(|(_, state)| *state == ChannelState::Joined)
+    }
+
     /// Ends each joined channel without the loss of a frame. A replica does this only when it closes the link,
     /// so that the end of a channel does not fail the link ahead of the frames on the first connection.
     pub fn leave_channels(&mut self) {

@@ -24,7 +24,6 @@ pub use self::limiter::VolumeLimiter;
 use self::limiter::{Admission, ClientLimiter};
 pub use self::memory_budget::{MemoryAccount, MemoryBudget, MemoryShare};
 use self::request_summary::{RequestKind, RequestSummary};
-pub use self::write_batcher::PollingScope;
 use self::write_batcher::WriteBatcher;
 
 /// A connection is not read while it has this many outstanding requests.
@@ -43,7 +42,7 @@ pub trait PipelineOutput {
     fn send_batches(&mut self);
 
     /// The client's rate depends on the latency of its requests.
-    fn allow_polling(&mut self, _scope: PollingScope) {}
+    fn allow_polling(&mut self) {}
 
     fn record_admission(&mut self, _now: Instant, _received_at: Instant) {}
 
@@ -347,8 +346,8 @@ impl<C, O: PipelineOutput> Pipeline<C, O> {
         self.router.handle_timeout(now);
         let inflight_count = self.count_inflight_requests();
         self.execute_actions(now, complete_request);
-        if let Some(scope) = self.batcher.record_depth(now, self.count_inflight_requests()) {
-            self.output.allow_polling(scope);
+        if self.batcher.record_depth(now, self.count_inflight_requests()) {
+            self.output.allow_polling();
         }
         if self.batcher.poll_dispatch(now) {
             self.output.send_batches();

@@ -10,7 +10,6 @@ mod client_queue;
 use std::time::{Duration, Instant};
 
 use self::client_queue::ClientQueue;
-pub use self::client_queue::PollingScope;
 
 /// The longest time between two batches.
 const MAX_BATCH_INTERVAL: Duration = Duration::from_micros(400);
@@ -72,7 +71,7 @@ impl WriteBatcher {
     /// `write_bytes` is absent unless the request is a write without FUA. Any other request is urgent.
     #[inline]
     pub fn record_request(&mut self, write_bytes: Option<u64>) {
-        self.client_queue.record_request(write_bytes.is_none());
+        self.client_queue.record_request();
         self.rate_window.request_count += 1;
         self.rate_window.size_bytes += write_bytes.unwrap_or(0);
         self.batch.request_count += 1;
@@ -80,9 +79,9 @@ impl WriteBatcher {
         self.batch.has_urgent_request |= write_bytes.is_none();
     }
 
-    /// `depth` counts the unanswered requests. Returns a scope after each window with a full queue.
+    /// `depth` counts the unanswered requests. Returns true after each window with a full queue.
     #[inline]
-    pub fn record_depth(&mut self, now: Instant, depth: usize) -> Option<PollingScope> {
+    pub fn record_depth(&mut self, now: Instant, depth: usize) -> bool {
         let elapsed = now - self.rate_window.started_at;
         if elapsed >= RATE_WINDOW_DURATION {
             let window = std::mem::replace(&mut self.rate_window, RateWindow::new(now));

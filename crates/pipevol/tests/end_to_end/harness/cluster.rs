@@ -127,6 +127,20 @@ impl TestCluster {
     }
 
     /// Oldest first.
+    /// Waits until the replica node `node` has this many established connections.
+    #[track_caller]
+    pub fn wait_for_connection_count(&self, node: &str, expected_count: usize) {
+        const ESTABLISHED: &str = "01";
+        let port = format!(":{:04X}", self.get_node(node).unwrap().address.port());
+        let is_accepted = |row: &&str| {
+            let columns = Vec::from_iter(row.split_whitespace());
+            columns[1].ends_with(&port) && columns[3] == ESTABLISHED
+        };
+        let count_connections =
+            || fs::read_to_string("/proc/net/tcp").unwrap().lines().filter(is_accepted).count();
+        wait_until(count_connections, |count| *count == expected_count);
+    }
+
     pub fn list_volume_events(&self) -> Vec<(VolumeEventKind, String)> {
         let events = block_on(self.client.list_events(&EventQuery::default())).unwrap();
         let volume_events = events.into_iter().filter_map(|event| match event.kind {

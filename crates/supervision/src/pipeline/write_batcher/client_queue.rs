@@ -16,16 +16,6 @@ pub(super) const PERIOD_DURATION: Duration = Duration::from_millis(500);
 const MIN_FULL_DEPTH_RATIO: f32 = 0.45;
 /// With fewer requests in a window, as from a client that only flushes, polling saves little of their time.
 const MIN_FULL_REQUEST_COUNT: usize = 20;
-/// For a shorter queue of writes, a replica would poll several times as long as it works.
-const MIN_REPLICA_POLLING_SIZE: usize = 4;
-
-/// The nodes whose event loops may poll for a client that keeps its queue full.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum PollingScope {
-    /// The client has a short queue, and waits neither for data nor for durability.
-    Controller,
-    AllNodes,
-}
 
 pub(super) struct ClientQueue {
     depth: usize,
@@ -49,18 +39,11 @@ struct DepthWindow {
     /// The integral of the depth.
     request_seconds: f32,
     request_count: usize,
-    has_urgent_request: bool,
 }
 
 impl DepthWindow {
     fn new(started_at: Instant, peak_depth: usize) -> Self {
-        Self {
-            started_at,
-            peak_depth,
-            request_seconds: 0.0,
-            request_count: 0,
-            has_urgent_request: false,
-        }
+        Self { started_at, peak_depth, request_seconds: 0.0, request_count: 0 }
     }
 }
 
@@ -87,31 +70,26 @@ impl ClientQueue {
         self.is_full
     }
 
-    pub fn record_request(&mut self, is_urgent: bool) {
+    pub fn record_request(&mut self) {
         self.window.request_count += 1;
-        self.window.has_urgent_request |= is_urgent;
     }
 
-    /// Returns a scope if this ends a window in which the queue was full.
-    pub fn record_depth(&mut self, now: Instant, depth: usize) -> Option<PollingScope> {
+    /// Returns whether this ends a window in which the queue was full.
+    pub fn record_depth(&mut self, now: Instant, depth: usize) -> bool {
         self.window.request_seconds +=
             self.depth as f32 * (now - self.depth_changed_at).as_secs_f32();
         self.window.peak_depth = self.window.peak_depth.max(depth);
         (self.depth, self.depth_changed_at) = (depth, now);
         let elapsed = now - self.window.started_at;
         if elapsed < WINDOW_DURATION {
-            return None;
+            return false;
         }
         let window = std::mem::replace(&mut self.window, DepthWindow::new(now, depth));
         self.update_size(now, &window);
         let mean_depth = window.request_seconds / elapsed.as_secs_f32();
         self.is_full = window.request_count >= MIN_FULL_REQUEST_COUNT
             && self.size.is_some_and(|size| mean_depth >= MIN_FULL_DEPTH_RATIO * size as f32);
-        let has_long_queue = self.size >= Some(MIN_REPLICA_POLLING_SIZE);
-        self.is_full.then_some(match window.has_urgent_request || has_long_queue {
-            true => PollingScope::AllNodes,
-            false => PollingScope::Controller,
-        })
+        self.is_full
     }
 
     fn update_size(&mut self, now: Instant, &DepthWindow { peak_depth, .. }: &DepthWindow) {

@@ -65,7 +65,7 @@ impl Simulation {
             }
             while self.replies.pop_front_if(|time| *time <= self.now).is_some() {}
             counts.polling_window_count +=
-                u32::from(self.batcher.record_depth(self.now, self.get_depth()).is_some());
+                u32::from(self.batcher.record_depth(self.now, self.get_depth()));
             if self.unread_count > 0 && self.batcher.get_input_pause_end(self.now).is_none() {
                 counts.receive_count += 1;
                 (0..self.unread_count).for_each(|_| self.batcher.record_request(Some(4096)));
@@ -122,24 +122,7 @@ fn steady_depth_between_slow_replies_is_not_a_full_queue() {
     for index in 0..10_000 {
         batcher.record_request(Some(4096));
         let depth = if index % 600 == 0 { 4 } else { 1 + index as usize % 2 };
-        assert_eq!(batcher.record_depth(start + index * SECOND / 2000, depth), None, "{index}");
-    }
-}
-
-#[test]
-fn replicas_do_not_poll_for_a_serial_writer_that_never_flushes() {
-    for (write_bytes, depth, expected) in [
-        (Some(4096), 1, PollingScope::Controller),
-        (Some(4096), 16, PollingScope::AllNodes),
-        (None, 1, PollingScope::AllNodes),
-    ] {
-        let start = Instant::now();
-        let mut batcher = WriteBatcher::new(start);
-        let scope = (0..1000).find_map(|index| {
-            batcher.record_request(write_bytes);
-            batcher.record_depth(start + index * SECOND / 5000, depth)
-        });
-        assert_eq!(scope, Some(expected));
+        assert!(!batcher.record_depth(start + index * SECOND / 2000, depth), "{index}");
     }
 }
 
@@ -193,7 +176,7 @@ fn serial_flushes_allow_no_polling() {
     let mut batcher = WriteBatcher::new(start);
     for index in 0..500 {
         batcher.record_request(None);
-        assert_eq!(batcher.record_depth(start + index * SECOND / 500, 1), None);
+        assert!(!batcher.record_depth(start + index * SECOND / 500, 1));
     }
 }
 
