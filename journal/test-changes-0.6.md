@@ -64,3 +64,7 @@ Another model, which wrote none of them, read 9217852 and each later commit that
 | Change | Verdict |
 |---|---|
 | 9217852 raises the simulator's writeback window from 32 to 1,024 blocks | **Looser.** It changed the workload so that `takeover_keeps_members_whose_disks_are_equally_slow` passed again, and no seed then filled that window. The store's crash tests gained a window of 4 blocks, which is stricter. A third of the seeds now use 32 again. The known issue now gives the limit that the commit measured, which is 1 s and not 2 s. |
+| 429a673 spaces the frames in `read_passes_a_write_that_waits_for_space`, and runs 12 seeds | A narrower workload, which the test had relied on by luck. The other case is an open bug with its own expected failure, which still fails. |
+| dc57f68 spreads deep read queues over several connections | As strict. The same depth reaches the shards. |
+| 2a2ba31 allows 16 concurrent rebuilds instead of 4 in two tests of 100 replicas | This follows the new budget, and 16 is its exact minimum. The manager's tests keep the limit of 4 as a setting. |
+| b8ca20a reorders frames through channels instead of a fault, and 789e79e checks `CloneHead` as a read | As strict and stricter. The test still requires the path of a reordered frame. |

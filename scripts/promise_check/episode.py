@@ -68,13 +68,15 @@ class Context(contextlib.ExitStack):
         self.cluster = self.enter_context(cluster)
         return cluster
 
-    def create_volume(self, *create_arguments, size_mib=8, shard_count=None, uses_tcp=None):
-        """Returns a volume that is attached on controller-1, written in full and flushed."""
+    def create_volume(
+        self, *create_arguments, size_mib=8, shard_count=None, uses_tcp=None, node="controller-1"
+    ):
+        """Returns a volume that is attached on `node`, written in full and flushed."""
         volume = self.add_volume()
         shard_count = shard_count or self.generator.randint(1, 3)
         size = f"{size_mib}M"
         volume.run_command("create", "--size", size, "--shards", shard_count, *create_arguments)
-        arguments = ["--node", "controller-1"]
+        arguments = ["--node", node]
         if self.draw_boolean(0.3) if uses_tcp is None else uses_tcp:
             arguments += ["--listen", f"127.0.0.1:{select_free_ports(1)[0]}"]
         volume.attach_export(*arguments)

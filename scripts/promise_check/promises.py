@@ -15,6 +15,8 @@ class Promise(enum.Enum):
     NO_ERROR = "A fault that the volume tolerates fails no request and closes no connection."
     FENCED_WRITES = "A failed or abandoned write never replaces a write that was sent afterwards."
     SNAPSHOTS = "A snapshot is one cut and never changes. A clone or revert starts from it."
+    GROUPS = "The snapshots of a group match one instant, and either all exist or none."
+    SCHEDULES = "A schedule keeps its last runs and deletes only its own, across changes of leader."
     DIFFS = "`snapshot diff` lists every block that differs between two snapshots, and no unwritten one."
     BACKUPS = "A restore gives the snapshot that was backed up, whatever failed during either job."
     PLANNED_STOPS = "A node's planned stop or restart loses no write, also if a fault interrupts it."

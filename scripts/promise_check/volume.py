@@ -320,11 +320,20 @@ class RecordedVolume:
         """Returns the snapshot's name, as VOLUME@SNAPSHOT."""
         self._snapshot_count += 1
         name = f"{self.name}@s{self._snapshot_count}"
-        operation = Operation(Kind.SNAPSHOT, start=time.monotonic(), outcome=Outcome.OK)
+        start_time = time.monotonic()
         self._cluster.run_logged_command("snapshot", "create", name, **options)
+        self.record_snapshot(name, start_time)
+        return name
+
+    def record_snapshot(self, name, start_time):
+        """Records a snapshot whose cut lies between start_time and now."""
+        operation = Operation(Kind.SNAPSHOT, start=start_time, outcome=Outcome.OK)
         operation.end = time.monotonic()
         self.snapshots[name] = Snapshot(operation, self.histories[-1])
-        return name
+
+    def list_snapshot_names(self):
+        """Returns the names without the volume's."""
+        return [item["name"] for item in self._cluster.run_json_command("snapshot", "list", self.name)]
 
     def read_snapshot(self, name):
         """Returns the snapshot's image, after comparing it with the earlier reads."""

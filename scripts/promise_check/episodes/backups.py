@@ -9,6 +9,7 @@ from ..episode import Context, register_episode
 from ..history import Outcome
 from ..history_checker import check_equal_images
 from ..promises import Promise, require_condition
+from .random_faults import inject_process_fault
 
 TARGET_ARGUMENTS = "--target", "directory"
 VOLUME_MIB = 32
@@ -24,22 +25,6 @@ def add_target(context: Context) -> None:
         arguments = ["--key-file", directory / "key"]
     url = f"file://{directory}/objects"
     context.cluster.run_logged_command("backup", "target", "add", "directory", url, *arguments)
-
-
-def inject_fault(context: Context) -> None:
-    cluster, generator = context.cluster, context.generator
-    node = generator.choice(cluster.nodes + cluster.controllers)
-    fault = generator.choice(("kill", "kill", "kill all", "stop", "pause", "partition"))
-    if fault == "pause":
-        cluster.pause_nodes(node)
-    elif fault == "partition":
-        cluster.network.partition_nodes([node], cluster.nodes)
-    elif fault == "stop":
-        cluster.stop_nodes(node)
-    else:
-        cluster.kill_nodes(*([node] if fault == "kill" else cluster.nodes))
-    time.sleep(generator.choice((0, 0.5, 3)))
-    cluster.end_faults()
 
 
 def run_interrupted_job(context: Context, *arguments: str) -> None:
@@ -59,7 +44,7 @@ def run_interrupted_job(context: Context, *arguments: str) -> None:
             cluster.run_logged_command("backup", *arguments, *TARGET_ARGUMENTS, "--no-wait")
         time.sleep(context.generator.uniform(0, 0.5))
         context.count_mechanism(f"fault during a backup {arguments[0]}", has_running_job())
-        inject_fault(context)
+        inject_process_fault(context)
     wait_until(lambda: not has_running_job(), "the job ends", JOB_TIMEOUT_S, 0.2)
     for job in list_jobs():
         require_condition(job["state"] == "completed", Promise.BACKUPS, f"job {job}")

@@ -6,7 +6,7 @@ import time
 
 from harness import HarnessError, report_progress
 
-from ..episode import register_episode
+from ..episode import Context, register_episode
 from ..history import Outcome
 from ..promises import Promise
 from ..volume import FAILED_EXPORT_TEXT
@@ -105,6 +105,23 @@ def tolerate_command_failure():
         yield
     except HarnessError as error:
         report_progress(str(error))
+
+
+def inject_process_fault(context: Context) -> None:
+    """Kills, stops, pauses or cuts off a node, or kills all, and ends that fault. It needs proxies."""
+    cluster, generator = context.cluster, context.generator
+    node = generator.choice(cluster.nodes + cluster.controllers)
+    fault = generator.choice(("kill", "kill", "kill all", "stop", "pause", "partition"))
+    if fault == "pause":
+        cluster.pause_nodes(node)
+    elif fault == "partition":
+        cluster.network.partition_nodes([node], cluster.nodes)
+    elif fault == "stop":
+        cluster.stop_nodes(node)
+    else:
+        cluster.kill_nodes(*([node] if fault == "kill" else cluster.nodes))
+    time.sleep(generator.choice((0, 0.5, 3)))
+    cluster.end_faults()
 
 
 def supersede_forced_attaches(volume):
