@@ -47,11 +47,11 @@ class BackgroundCommand:
             self.wait_for_output()
             raise HarnessError(f"`{shlex.join(self.arguments)}` exited early with code 0")
 
-    def wait_for_output(self, timeout_s=120):
-        """Returns stdout. Raises HarnessError after timeout_s or on a non-zero exit code."""
+    def wait_for_output(self, timeout_s=120, expected_code=0):
+        """Returns stdout. Raises HarnessError after timeout_s or on another exit code."""
         try:
             exit_code = self.process.wait(timeout_s)
-            failure = f"exited with code {exit_code}" if exit_code else None
+            failure = f"exited with code {exit_code}" if exit_code != expected_code else None
         except subprocess.TimeoutExpired:
             self.stop()
             failure = f"timed out after {timeout_s:g} s"

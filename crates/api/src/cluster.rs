@@ -149,6 +149,9 @@ pub struct StopCheck {
     pub obstacles: Vec<StopObstacle>,
     /// The attached volumes whose controller is on one of the nodes. Their clients must reconnect.
     pub interrupted_volumes: Vec<String>,
+    /// Those of them with a TLS export, whose clients must reconnect even after `node restart`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub tls_volumes: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]

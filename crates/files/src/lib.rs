@@ -2,6 +2,7 @@
 
 mod checked_json;
 mod directory_handle;
+mod inheritance;
 
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, Write};
@@ -12,6 +13,7 @@ use tempfile::{NamedTempFile, PersistError};
 
 pub use self::checked_json::{encode_checked_json, load_checked_json};
 pub use self::directory_handle::{DirectoryHandle, InodeId};
+pub use self::inheritance::{InheritedFile, claim_inheritance, release_inheritance};
 
 /// Makes the names in the directory at `path` durable.
 pub fn sync_directory(path: &Path) -> io::Result<()> {

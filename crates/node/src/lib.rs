@@ -10,6 +10,6 @@ mod memory_size;
 mod replica;
 mod stage_reporter;
 
-pub use controller::{ControllerError, run_controller};
+pub use controller::{ControllerError, HANDOVER_FORMAT, ProcessReplacer, run_controller};
 pub use health::HealthListenError;
 pub use replica::{ReplicaError, run_replica};

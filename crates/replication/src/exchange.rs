@@ -211,6 +211,8 @@ pub(crate) enum Command {
     },
     CancelCheck(Check),
     QueryUsage(u64),
+    /// Sync every sequenced mutation. Answered by `Synced`, unless another one replaces it.
+    Sync(u64),
     /// Sync, then suspend. Answered by `Stopped`.
     Stop,
 }
@@ -288,6 +290,7 @@ pub(crate) enum Report {
         snapshots: Vec<(SnapshotId, u64)>,
     },
     Status(ShardStatus),
+    Synced(u64),
     Stopped,
 }
 

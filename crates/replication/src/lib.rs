@@ -27,4 +27,4 @@ pub use replica::{LoadMeters, ReplicaAction, ReplicaShard, ReplicaShardConfig, W
 pub use router::{RequestRouter, RouterAction, RouterConfig};
 pub use shard::{ShardAction, ShardController, ShardLimits};
 pub use striping::STRIPE_BYTES;
-pub use volume::{HostEvidence, VerifyError, VolumeAction, VolumeController};
+pub use volume::{HostEvidence, SyncProgress, VerifyError, VolumeAction, VolumeController};

@@ -254,6 +254,11 @@ impl Environment {
         routes.into_iter().for_each(|route| self.schedule_event(self.now, Event::Delivery(route)));
     }
 
+    /// Removes the messages in transit on `route`, each with its due time.
+    pub fn take_messages(&mut self, route: Route) -> VecDeque<(Time, Message)> {
+        self.queues.remove(&route).unwrap_or_default()
+    }
+
     pub fn discard_messages(&mut self, is_discarded: impl Fn(&Route) -> bool) {
         self.queues.retain(|route, _| !is_discarded(route));
     }

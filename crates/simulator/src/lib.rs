@@ -28,6 +28,7 @@ pub use cluster::{
 };
 pub use environment::{NetworkFaults, Time};
 pub use message::NodeId;
+pub use pipevol_supervision::HandoverStep;
 pub use recorder::{PathCounts, TraceSink, record_events};
 pub use releases::OldNodes;
 pub use runner::{PathStatistics, SeedReport, Summary, run_seed, run_seeds};

@@ -73,3 +73,13 @@ impl AssignmentTracker {
         true
     }
 }
+
+/// Whether a task that was started from `cached` can continue with the manager's `assigned`. Its data path
+/// keeps the shard count, and its clients keep their export's view and the size that they were told.
+pub fn is_cache_confirmed(cached: &VolumeAssignment, assigned: &VolumeAssignment) -> bool {
+    cached.spec.shard_count == assigned.spec.shard_count
+        && cached.spec.size_bytes <= assigned.spec.size_bytes
+        && cached.exports.iter().all(|export| {
+            assigned.exports.iter().all(|other| other.id != export.id || other == export)
+        })
+}

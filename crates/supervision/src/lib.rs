@@ -6,6 +6,7 @@
 //! [`VolumeMarkers`] on each disk.
 
 mod assignment_tracker;
+mod handover;
 mod markers;
 pub mod pipeline;
 mod store_inventory;
@@ -13,7 +14,8 @@ mod store_inventory;
 mod tests;
 mod volume_driver;
 
-pub use assignment_tracker::AssignmentTracker;
+pub use assignment_tracker::{AssignmentTracker, is_cache_confirmed};
+pub use handover::{Handover, HandoverAction, HandoverObstacle, HandoverStep};
 pub use markers::VolumeMarkers;
 pub use store_inventory::StoreInventory;
 pub use volume_driver::{DriverAction, VolumeDriver};

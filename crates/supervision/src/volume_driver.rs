@@ -7,7 +7,11 @@ use pipevol_api::{
     Evidence, EvidenceKind, Query, QueryKind, QueryResult, VolumeAssignment, VolumeReport,
 };
 use pipevol_protocol::{CommitRequest, OwnerId, ShardIndex, VolumeEvent};
-use pipevol_replication::{HostEvidence, ShardCommand, VolumeAction, VolumeController};
+use pipevol_replication::{
+    HostEvidence, ShardCommand, SyncProgress, VolumeAction, VolumeController,
+};
+
+use crate::{HandoverObstacle, HandoverStep};
 
 /// The exports and settings are those of [`VolumeDriver::get_assignment`].
 pub enum DriverAction {
@@ -15,6 +19,9 @@ pub enum DriverAction {
     RetainExports,
     /// Open the exports, and give the size and limits to their clients.
     OpenExports,
+    /// Pause every client, later ones too, and answer with [`VolumeDriver::handle_drained_clients`].
+    PauseClients,
+    ResumeClients,
     Command {
         shard: ShardIndex,
         command: ShardCommand,
@@ -39,6 +46,9 @@ pub struct VolumeDriver {
     query_results: BTreeMap<u64, Option<QueryResult>>,
     has_pending_update: bool,
     is_stopping: bool,
+    handover_step: Option<HandoverStep>,
+    /// The clients are paused, and have not answered all of their requests.
+    awaits_drain: bool,
     actions: VecDeque<DriverAction>,
 }
 
@@ -56,6 +66,8 @@ impl VolumeDriver {
             query_results,
             has_pending_update,
             is_stopping,
+            handover_step: None,
+            awaits_drain: false,
             actions,
         }
     }
@@ -85,6 +97,63 @@ impl VolumeDriver {
         }
         self.has_pending_update = true;
         self.actions.push_back(DriverAction::RetainExports);
+    }
+
+    /// `None` cancels the handover. Before [`HandoverStep::Stop`], which ends in [`DriverAction::Stopped`],
+    /// the caller takes the exports and their connections.
+    pub fn set_handover_step(&mut self, now: Instant, step: Option<HandoverStep>) {
+        let previous_step = std::mem::replace(&mut self.handover_step, step);
+        self.awaits_drain = step == Some(HandoverStep::Pause);
+        match step {
+            None if previous_step == Some(HandoverStep::Pause) => {
+                self.actions.push_back(DriverAction::ResumeClients)
+            }
+            None => {}
+            Some(HandoverStep::Sync | HandoverStep::Commit) => self.start_sync(now),
+            Some(HandoverStep::Pause) => self.actions.push_back(DriverAction::PauseClients),
+            Some(HandoverStep::Stop) => {
+                (self.is_stopping, self.has_pending_update) = (true, false);
+                match &mut self.controller {
+                    Some(controller) => controller.stop_for_handover(now),
+                    None => self.actions.push_back(DriverAction::Stopped { was_requested: true }),
+                }
+            }
+        }
+    }
+
+    /// Every client is paused and has no outstanding request, so the sync that starts now is the last.
+    pub fn handle_drained_clients(&mut self, now: Instant) {
+        if std::mem::take(&mut self.awaits_drain) {
+            self.start_sync(now);
+        }
+    }
+
+    fn start_sync(&mut self, now: Instant) {
+        if let Some((controller, step)) = self.controller.as_mut().zip(self.handover_step) {
+            controller.start_sync(now, step == HandoverStep::Commit);
+        }
+    }
+
+    /// Returns `None` once the volume has completed the current step.
+    pub fn find_handover_obstacle(&self, has_clients: bool) -> Option<HandoverObstacle> {
+        if self.has_pending_update || self.is_stopping {
+            return Some(HandoverObstacle::Changing);
+        }
+        let controller = self.controller.as_ref();
+        let progress =
+            controller.map_or(SyncProgress::NotServing(None), VolumeController::get_sync_progress);
+        // Only a controller that has served can keep a write that a client relies on.
+        let is_in_use = !self.assignment.exports.is_empty()
+            && (has_clients || controller.is_some_and(VolumeController::has_served));
+        match progress {
+            _ if self.awaits_drain => Some(HandoverObstacle::Draining),
+            SyncProgress::NotServing(reason) => {
+                is_in_use.then_some(HandoverObstacle::NotServing(reason))
+            }
+            SyncProgress::Syncing => Some(HandoverObstacle::Syncing),
+            SyncProgress::Committing => Some(HandoverObstacle::Committing),
+            SyncProgress::Done => None,
+        }
     }
 
     pub fn has_applied_updates(&self) -> bool {
@@ -133,6 +202,7 @@ impl VolumeDriver {
     }
 
     fn apply_assignment(&mut self, now: Instant) {
+        let is_first_update = self.controller.is_none();
         let VolumeAssignment { spec, membership, queries, .. } = &self.assignment;
         let controller = self.controller.get_or_insert_with(|| {
             VolumeController::new(self.owner, spec.clone(), membership.clone(), self.host, now)
@@ -151,6 +221,9 @@ impl VolumeDriver {
                 }
                 None
             });
+        }
+        if is_first_update && !self.awaits_drain {
+            self.start_sync(now);
         }
         // The stores must receive a new size before any write beyond the old one.
         self.collect_actions(now);

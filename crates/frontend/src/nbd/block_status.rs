@@ -1,6 +1,7 @@
 //! The metadata contexts of a connection, and the payloads of their replies.
 
 use pipevol_protocol::{Diff, Extent, Operation, Output, SnapshotId};
+use serde::{Deserialize, Serialize};
 use zerocopy::IntoBytes;
 
 use super::wire::*;
@@ -14,7 +15,7 @@ const MIN_EXTENT_SEARCH_BYTES: u64 = 1 << 20;
 /// Bounds a connection's cache to 256 KiB for each context.
 const MAX_CACHED_EXTENT_COUNT: usize = 16_384;
 
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct StatusContexts {
     pub has_allocation: bool,
     /// The snapshot that the selected dirty bitmap compares with.
@@ -23,6 +24,7 @@ pub(super) struct StatusContexts {
     previous_extent_bytes: u64,
     /// Each context's latest answer to a request for one extent. It is empty without a bitmap, because
     /// only a bitmap proves that the export is a snapshot, whose answers never change.
+    #[serde(skip)]
     cache: Vec<CachedExtents>,
     /// The export's size. The cache must not answer a request that ends above it.
     size_bytes: u64,

@@ -2,6 +2,7 @@
 
 use bytes::{Buf, Bytes};
 use pipevol_protocol::{MAX_PAYLOAD_BYTES, Operation, OperationError, OperationResult, Output};
+use serde::{Deserialize, Serialize};
 use zerocopy::{FromBytes, IntoBytes};
 
 use super::block_status::StatusContexts;
@@ -31,7 +32,9 @@ pub struct ReplyContext(RequestHeader);
 
 /// The negotiated features of a connection. It keeps no state per request, so replies may be
 /// encoded in any order, and duplicate cookies affect only the client that sent them.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+///
+/// A handover passes it to the next release, so a new field needs a default.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Transmission {
     pub(super) has_structured_replies: bool,
     pub(super) contexts: StatusContexts,

@@ -3,6 +3,8 @@
 //! A running queue never sees its memory or its rings change. A message that changes them first
 //! drains and stops the queue, which then starts again if it is still completely configured.
 
+mod inheritance;
+
 use std::fs::File;
 use std::io;
 use std::sync::Arc;
@@ -14,6 +16,7 @@ use vhost::vhost_user::message::{
 };
 use vm_memory::ByteValued;
 
+pub use self::inheritance::InheritedDevice;
 use super::inflight::InflightRegion;
 use super::memory::{GuestMemory, MAX_REGION_COUNT};
 use super::notifier::{Notifier, check_eventfd};

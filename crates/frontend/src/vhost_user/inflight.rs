@@ -8,9 +8,10 @@ use std::fs::File;
 use std::io;
 
 use rustix::fs::{MemfdFlags, memfd_create};
+use serde::{Deserialize, Serialize};
 use vhost::vhost_user::message::VhostUserInflight;
 
-use super::mapping::{FaultFlag, MappingQuota, SharedMemory};
+use super::mapping::{FaultFlag, InheritedMapping, MappingQuota, SharedMemory};
 use super::{ProtocolError, check_value};
 
 /// `QueueRegionSplit`. Version 0 means that the log is not in use.
@@ -34,7 +35,32 @@ pub(super) struct InflightRegion {
     max_queue_size: u16,
 }
 
+#[derive(Serialize, Deserialize)]
+pub(super) struct InheritedInflightRegion {
+    mapping: InheritedMapping,
+    max_queue_size: u16,
+}
+
 impl InflightRegion {
+    pub fn to_inherited(&self) -> io::Result<InheritedInflightRegion> {
+        Ok(InheritedInflightRegion {
+            mapping: self.memory.to_inherited()?,
+            max_queue_size: self.max_queue_size,
+        })
+    }
+
+    pub fn from_inherited(
+        InheritedInflightRegion { mapping, max_queue_size }: InheritedInflightRegion,
+        fault: &FaultFlag,
+        quota: &MappingQuota,
+    ) -> Result<Self, ProtocolError> {
+        let InheritedMapping { file, offset, length } = mapping;
+        Ok(Self {
+            memory: SharedMemory::map_file(file.0, offset, length, fault, quota)?,
+            max_queue_size,
+        })
+    }
+
     /// Also sets the size and the offset in `layout`.
     pub fn create_file(layout: &mut VhostUserInflight) -> io::Result<File> {
         let log_bytes = compute_log_bytes(layout.queue_size) as u64;

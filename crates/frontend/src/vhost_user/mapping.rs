@@ -14,7 +14,9 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering, fence};
 use std::sync::{Arc, Mutex, MutexGuard, Once, PoisonError};
 
 use bytes::BytesMut;
+use pipevol_files::InheritedFile;
 use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap_anonymous};
+use serde::{Deserialize, Serialize};
 use vm_memory::{
     AtomicAccess, ByteValued, Bytes, FileOffset, MmapRegion, VolatileMemory, VolatileSlice,
 };
@@ -70,7 +72,24 @@ pub(super) struct SharedMemory {
     length: usize,
 }
 
+/// The arguments with which the next process maps the same range.
+#[derive(Serialize, Deserialize)]
+pub(super) struct InheritedMapping {
+    pub file: InheritedFile,
+    pub offset: u64,
+    pub length: u64,
+}
+
 impl SharedMemory {
+    pub fn to_inherited(&self) -> io::Result<InheritedMapping> {
+        let source = self.mapping.0.file_offset().expect("the mapping has a file");
+        Ok(InheritedMapping {
+            file: InheritedFile::duplicate_descriptor(source.file())?,
+            offset: source.start() + self.start as u64,
+            length: self.length as u64,
+        })
+    }
+
     pub fn map_file(
         file: File,
         offset: u64,

@@ -1,13 +1,15 @@
 //! The guest's physical address space, and buffers that are scattered over it.
 
 use std::fs::File;
+use std::io;
 
 use bytes::BytesMut;
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use vhost::vhost_user::message::VhostUserMemoryRegion;
 use vm_memory::ByteValued;
 
-use super::mapping::{FaultFlag, MappingQuota, SharedMemory};
+use super::mapping::{FaultFlag, InheritedMapping, MappingQuota, SharedMemory};
 use super::{ProtocolError, check_value};
 
 pub(super) const MAX_REGION_COUNT: usize = 256;
@@ -43,7 +45,32 @@ pub(super) struct ScatterList {
     pub length_bytes: u64,
 }
 
+#[derive(Serialize, Deserialize)]
+pub(super) struct InheritedRegion {
+    guest_address: u64,
+    client_address: u64,
+    mapping: InheritedMapping,
+}
+
 impl GuestMemory {
+    pub fn list_inherited_regions(&self) -> io::Result<Vec<InheritedRegion>> {
+        let to_inherited = |&Region { guest_address, client_address, ref memory }| {
+            Ok(InheritedRegion { guest_address, client_address, mapping: memory.to_inherited()? })
+        };
+        self.regions.iter().map(to_inherited).collect()
+    }
+
+    pub fn adopt_region(&mut self, inherited: InheritedRegion) -> Result<(), ProtocolError> {
+        let InheritedRegion { guest_address, client_address, mapping } = inherited;
+        let region = VhostUserMemoryRegion::new(
+            guest_address,
+            mapping.length,
+            client_address,
+            mapping.offset,
+        );
+        self.add_region(&region, mapping.file.0)
+    }
+
     pub fn add_region(
         &mut self,
         region: &VhostUserMemoryRegion,

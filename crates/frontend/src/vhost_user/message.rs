@@ -5,10 +5,12 @@ use std::io::{self, IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
 use std::os::fd::AsFd;
 
+use pipevol_files::InheritedFile;
 use rustix::net::{
     RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer,
     SendAncillaryMessage, SendFlags, recvmsg, sendmsg,
 };
+use serde::{Deserialize, Serialize};
 use vhost::vhost_user::message::{MAX_ATTACHED_FD_ENTRIES, MAX_MSG_SIZE, VhostUserHeaderFlag};
 use vm_memory::ByteValued;
 use zerocopy::{FromBytes, IntoBytes};
@@ -67,6 +69,25 @@ impl Message {
 pub struct MessageReader {
     bytes: Vec<u8>,
     files: Vec<File>,
+}
+
+/// The received part of a message, on its way to the next process.
+#[derive(Serialize, Deserialize)]
+pub struct InheritedMessage {
+    bytes: Vec<u8>,
+    files: Vec<InheritedFile>,
+}
+
+impl From<MessageReader> for InheritedMessage {
+    fn from(MessageReader { bytes, files }: MessageReader) -> Self {
+        Self { bytes, files: files.into_iter().map(InheritedFile).collect() }
+    }
+}
+
+impl From<InheritedMessage> for MessageReader {
+    fn from(InheritedMessage { bytes, files }: InheritedMessage) -> Self {
+        Self { bytes, files: files.into_iter().map(|file| file.0).collect() }
+    }
 }
 
 impl MessageReader {

@@ -22,9 +22,9 @@ mod worker;
 use std::io;
 
 pub use block::{Export, PayloadAllocator};
-pub use device::{Device, MAX_QUEUE_COUNT, StartedQueue};
+pub use device::{Device, InheritedDevice, MAX_QUEUE_COUNT, StartedQueue};
 pub use mapping::MappingQuota;
-pub use message::{Message, MessageReader};
+pub use message::{InheritedMessage, Message, MessageReader};
 pub use queue::{GuestRequest, Queue, ReplyContext};
 pub use worker::QueueWorker;
 

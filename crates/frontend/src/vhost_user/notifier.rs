@@ -49,6 +49,11 @@ impl Notifier {
         }
     }
 
+    pub fn get_file(&self) -> &File {
+        let (Self::Eventfd(file) | Self::UnixStream(file)) = self;
+        file
+    }
+
     pub fn send_signal(&self) -> io::Result<()> {
         match self {
             Self::Eventfd(eventfd) => signal_eventfd(eventfd),

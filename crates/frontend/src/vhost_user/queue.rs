@@ -237,6 +237,13 @@ impl Queue {
             && !(self.has_unpublished_completions || self.needs_interrupt)
     }
 
+    /// Returns the index at which another process can continue, if no request is outstanding. The log stays
+    /// in use, because it may have requests to recover.
+    pub(super) fn get_resume_index(&self) -> Option<u16> {
+        (self.outstanding_count == 0 && !self.has_unpublished_completions)
+            .then(|| self.rings.get_next_available())
+    }
+
     /// Returns the index at which the queue would continue.
     pub(super) fn close_queue(self) -> u16 {
         if let Some(log) = &self.inflight {

@@ -63,6 +63,13 @@ impl QueueHandle {
         shared.wake_worker();
     }
 
+    /// Stops the queue at once. Returns the index at which it would continue, unless that abandons a request.
+    pub fn suspend_queue(&self) -> Option<u16> {
+        let mut shared = self.0.lock();
+        shared.wake_worker();
+        shared.queue.take().map_or(shared.next_available, |queue| queue.get_resume_index())
+    }
+
     /// Waits for the outstanding requests and then for the worker to be dropped. Returns the index at
     /// which the queue would continue, or `None` if either side abandoned it.
     pub async fn drain_queue(&self) -> Option<u16> {

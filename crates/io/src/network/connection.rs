@@ -1,6 +1,7 @@
 //! A buffered byte stream on an event loop.
 
 use std::io;
+use std::os::fd::BorrowedFd;
 use std::time::Instant;
 
 use mio::Interest;
@@ -43,6 +44,11 @@ impl Connection {
     /// Whether an event or an incomplete read has shown that there may be input.
     pub fn is_readable(&self) -> bool {
         self.stream.is_readable()
+    }
+
+    /// Another process can continue the connection with this socket, `input` and `output`.
+    pub fn get_plaintext_socket(&self) -> Option<BorrowedFd<'_>> {
+        self.stream.source.get_plaintext_socket()
     }
 
     pub fn tracks_acknowledgements(&self) -> bool {

@@ -28,6 +28,11 @@ impl<T: Send + 'static> HandshakeSet<T> {
         self.pending.push_back(self.tasks.spawn(handshake));
     }
 
+    /// Whether [`Self::poll_completed`] has seen the end of every handshake.
+    pub fn is_empty(&self) -> bool {
+        self.tasks.is_empty()
+    }
+
     /// Skips failed handshakes. Poll again after [`Self::start_handshake`].
     pub fn poll_completed(&mut self, context: &mut Context<'_>) -> Poll<T> {
         while let Poll::Ready(Some(result)) = self.tasks.poll_join_next(context) {

@@ -27,6 +27,12 @@ impl ReceiveBuffer {
         &self.buffer.bytes
     }
 
+    /// Appends bytes that another process has received.
+    pub fn push_slice(&mut self, bytes: &[u8]) {
+        self.reserve_spare(bytes.len());
+        self.buffer.bytes.extend_from_slice(bytes);
+    }
+
     /// Removes the first `length` bytes and returns them, normally without a copy.
     pub fn take_bytes(&mut self, length: usize) -> Bytes {
         let bytes = self.buffer.bytes.split_to(length);

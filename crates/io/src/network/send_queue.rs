@@ -66,17 +66,21 @@ impl SendQueue {
         }
     }
 
-    pub(super) fn send_to(&mut self, stream: &mut Stream) -> io::Result<SocketProgress> {
+    /// The unsent bytes, in order.
+    pub fn iter_slices(&self) -> impl Iterator<Item = &[u8]> {
         let mut inline = &self.inline[self.inline_offset..];
+        self.parts.iter().map(move |part| match part {
+            Part::Inline { length } => {
+                inline.split_off(..*length).expect("inline parts are in the buffer")
+            }
+            Part::Shared(bytes) => &bytes[..],
+        })
+    }
+
+    pub(super) fn send_to(&mut self, stream: &mut Stream) -> io::Result<SocketProgress> {
         let mut slices = SmallVec::<[IoSlice<'_>; MAX_IO_SLICES]>::new();
         let mut batch_bytes = 0;
-        for part in self.parts.iter().take(MAX_IO_SLICES) {
-            let slice = match part {
-                Part::Inline { length } => {
-                    inline.split_off(..*length).expect("inline parts are in the buffer")
-                }
-                Part::Shared(bytes) => &bytes[..],
-            };
+        for slice in self.iter_slices().take(MAX_IO_SLICES) {
             slices.push(IoSlice::new(slice));
             batch_bytes += slice.len();
             if batch_bytes >= BATCH_BYTES {

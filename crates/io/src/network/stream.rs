@@ -56,7 +56,8 @@ impl Stream {
         Ok(Self::new(socket.into_std()?.into()))
     }
 
-    fn new(socket: OwnedFd) -> Self {
+    /// `socket` must be that of a plaintext stream, as from [`super::Connection::get_plaintext_socket`].
+    pub fn new(socket: OwnedFd) -> Self {
         Self { socket: socket.into(), tls: None, acknowledgements: None }
     }
 
@@ -68,6 +69,10 @@ impl Stream {
     /// Enables [`super::Connection::find_acknowledged_send`]. Only for TCP.
     pub fn with_acknowledgement_tracking(self) -> Self {
         Self { acknowledgements: Some(Box::default()), ..self }
+    }
+
+    pub(super) fn get_plaintext_socket(&self) -> Option<BorrowedFd<'_>> {
+        self.tls.is_none().then(|| self.socket.as_fd())
     }
 
     pub(super) fn tracks_acknowledgements(&self) -> bool {

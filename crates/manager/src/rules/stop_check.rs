@@ -34,10 +34,13 @@ pub fn check_stop(cluster: &Cluster, names: &BTreeSet<&str>) -> Result<StopCheck
         check.obstacles.extend(reason.map(|reason| StopObstacle { volume: name(), reason }));
         if names.contains(&*volume.record.controller) && !volume.record.exports.is_empty() {
             check.interrupted_volumes.push(name());
+            let has_tls = volume.record.exports.iter().any(|export| export.spec.requires_tls);
+            check.tls_volumes.extend(has_tls.then(name));
         }
     }
     check.obstacles.sort_by(|left, right| left.volume.cmp(&right.volume));
     check.interrupted_volumes.sort();
+    check.tls_volumes.sort();
     Ok(check)
 }
 

@@ -63,6 +63,11 @@ impl AssignmentCache {
         self.contents.synced_epochs.get(&volume).copied()
     }
 
+    /// The file gets it with its next change, so that no client of a handover waits for this disk.
+    pub fn set_synced_epoch(&mut self, volume: VolumeId, epoch: Epoch) {
+        self.contents.synced_epochs.insert(volume, epoch);
+    }
+
     pub async fn store_clean_stops(
         &mut self,
         records: impl Iterator<Item = (VolumeId, Arc<RecordCopy>)>,
@@ -150,16 +155,6 @@ fn replace_cache_file(path: &Path, bytes: &[u8], is_outdated: &mut bool) -> io::
     }
 }
 
-/// Whether a task that was started from `cached` can continue with the manager's `assigned`. Its data path
-/// keeps the shard count, and its clients keep their export's view and the size that they were told.
-pub fn is_cache_confirmed(cached: &VolumeAssignment, assigned: &VolumeAssignment) -> bool {
-    cached.spec.shard_count == assigned.spec.shard_count
-        && cached.spec.size_bytes <= assigned.spec.size_bytes
-        && cached.exports.iter().all(|export| {
-            assigned.exports.iter().all(|other| other.id != export.id || other == export)
-        })
-}
-
 fn read_contents(path: &Path, cluster_id: ClusterId) -> io::Result<CacheContents> {
     let contents: CacheContents =
         load_checked_json(&fs::read(path)?, |upgraded| replace_private_file(path, upgraded))?;
@@ -170,7 +165,7 @@ fn read_contents(path: &Path, cluster_id: ClusterId) -> io::Result<CacheContents
 }
 
 /// A takeover needs a manager anyway, and without this state a commit does not rewrite the file.
-fn strip_replication_state(volume: &VolumeAssignment) -> VolumeAssignment {
+pub fn strip_replication_state(volume: &VolumeAssignment) -> VolumeAssignment {
     VolumeAssignment {
         spec: VolumeSpec {
             replicas: Vec::new(),

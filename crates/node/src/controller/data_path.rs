@@ -13,11 +13,12 @@ use pipevol_supervision::pipeline::{
     ClientMemory, ClientSettings, MemoryAccount, MemoryShare, PipelineConfig, SharedCounters,
     VolumeLimiter,
 };
-use tokio::sync::{OwnedSemaphorePermit, mpsc};
+use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 use tokio::task::JoinSet;
 
 use super::NodeContext;
 use super::export::{ClientTransport, NegotiatedClient};
+use super::inheritance::InheritedNbdConnection;
 use super::link_authorization::LinkAuthorization;
 use super::local_client::LocalClient;
 use super::nbd_task::NbdTask;
@@ -32,6 +33,7 @@ const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
 pub enum DataPathEvent {
     Report(ShardIndex, ShardReport),
     ClientClosed,
+    ClientDrained,
     ShardFailed,
 }
 
@@ -64,6 +66,9 @@ pub struct DataPath {
     reports: mpsc::UnboundedReceiver<(ShardIndex, ShardReport)>,
     clients: BTreeMap<ClientId, ClientHandle>,
     client_exits: JoinSet<ClientId>,
+    is_paused: bool,
+    /// One for each paused client that has outstanding requests.
+    drains: JoinSet<()>,
     last_client: ClientId,
     settings: ClientSettings,
     client_memory: Arc<MemoryShare>,
@@ -83,6 +88,8 @@ impl DataPath {
             reports,
             clients: BTreeMap::new(),
             client_exits: JoinSet::new(),
+            is_paused: false,
+            drains: JoinSet::new(),
             last_client: ClientId::default(),
             settings: build_settings(assignment, None),
             client_memory: MemoryShare::new(&context.memory_budget.clients),
@@ -122,6 +129,7 @@ impl DataPath {
                 self.closed_client_counters.inflight_count = 0;
                 DataPathEvent::ClientClosed
             }
+            Some(_) = self.drains.join_next() => DataPathEvent::ClientDrained,
             _ = self.shard_exits.join_next() => DataPathEvent::ShardFailed,
         }
     }
@@ -144,14 +152,15 @@ impl DataPath {
             shard_count: self.shards.len() as u16,
             counters: counters.clone(),
             memory: ClientMemory::new(MemoryAccount::new(&self.client_memory)),
+            is_paused: self.is_paused,
         };
         let span = tracing::Span::current();
         let spawned = match transport {
-            ClientTransport::Nbd(stream, transmission, connection) => {
+            ClientTransport::Nbd(stream, session, connection) => {
                 self.event_loops.spawn_task(self.volume, |context, mailbox| {
                     let pipeline =
                         create_pipeline(context, mailbox, self.volume, &self.shards, config);
-                    NbdTask::new(context, stream, transmission, connection, open_at, pipeline, span)
+                    NbdTask::new(context, stream, session, connection, open_at, pipeline, span)
                 })
             }
             ClientTransport::VhostQueue(queue, connection) => {
@@ -203,6 +212,7 @@ impl DataPath {
             shard_count: self.shards.len() as u16,
             counters: SharedCounters::default(),
             memory: ClientMemory::new(MemoryAccount::new(&self.client_memory)),
+            is_paused: false,
         };
         let mut client = None;
         self.event_loops.spawn_task(self.volume, |context, mailbox| {
@@ -229,6 +239,39 @@ impl DataPath {
     pub fn retain_clients(&mut self, exports: &[ExportSpec]) {
         let deadline = Instant::now() + DRAIN_TIMEOUT;
         self.clients.values_mut().for_each(|client| client.close_if_removed(exports, deadline));
+    }
+
+    /// Applies to the clients of the exports, also to later ones. Local clients end with the volume's stop.
+    pub fn set_paused(&mut self, is_paused: bool) {
+        (self.is_paused, self.drains) = (is_paused, JoinSet::new());
+        for client in self.clients.values() {
+            client.mailbox.send(if is_paused {
+                let (sender, receiver) = oneshot::channel();
+                self.drains.spawn(async { drop(receiver.await) });
+                ClientInput::Pause(sender)
+            } else {
+                ClientInput::Resume
+            });
+        }
+    }
+
+    /// Whether the clients are paused, and have no outstanding request.
+    pub fn is_drained(&self) -> bool {
+        self.is_paused && self.drains.is_empty()
+    }
+
+    /// The clients must be drained.
+    pub async fn detach_nbd_connections(&mut self) -> Vec<(ExportId, InheritedNbdConnection)> {
+        let receivers = Vec::from_iter(self.clients.values().map(|client| {
+            let (sender, receiver) = oneshot::channel();
+            client.mailbox.send(ClientInput::Detach(sender));
+            (client.export.id, receiver)
+        }));
+        let mut connections = Vec::new();
+        for (export, receiver) in receivers {
+            connections.extend(receiver.await.map(|connection| (export, connection)));
+        }
+        connections
     }
 
     pub fn is_draining(&self) -> bool {

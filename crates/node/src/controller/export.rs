@@ -10,14 +10,16 @@ use std::time::{Duration, Instant};
 use pipevol_api::{
     ExportReport, ExportSpec, ExportState, Frontend, TlsCredential, VolumeAssignment,
 };
-use pipevol_frontend::nbd::Transmission;
 use pipevol_frontend::vhost_user::StartedQueue;
 use pipevol_io::Stream;
-use pipevol_protocol::{View, VolumeId};
+use pipevol_protocol::{ExportId, View, VolumeId};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Sleep, sleep};
 
 use super::connection_set::ConnectionHandle;
+use super::inheritance::{
+    InheritedExport, InheritedListener, InheritedNbdConnection, NbdSession, log_lost_socket,
+};
 use super::listener::{ClientSocket, Listener, SocketDirectory};
 use super::nbd_negotiation::NbdServer;
 use super::vhost_server::VhostServer;
@@ -36,7 +38,7 @@ pub struct NegotiatedClient {
 }
 
 pub enum ClientTransport {
-    Nbd(Stream, Transmission, ConnectionHandle),
+    Nbd(Stream, NbdSession, ConnectionHandle),
     VhostQueue(StartedQueue, Arc<ConnectionHandle>),
 }
 
@@ -46,11 +48,19 @@ pub struct ExportSet {
     volume: VolumeId,
     volume_size_bytes: u64,
     exports: Vec<Export>,
+    is_accepting: bool,
 }
 
 impl ExportSet {
     pub fn new(socket_dir: SocketDirectory, credential: TlsCredential, volume: VolumeId) -> Self {
-        Self { socket_dir, credential, volume, volume_size_bytes: 0, exports: Vec::new() }
+        Self {
+            socket_dir,
+            credential,
+            volume,
+            volume_size_bytes: 0,
+            exports: Vec::new(),
+            is_accepting: true,
+        }
     }
 
     /// Closes every export that is not in `specs`, and abandons its handshakes.
@@ -58,19 +68,69 @@ impl ExportSet {
         self.exports.retain(|export| specs.contains(&export.spec));
     }
 
-    pub fn open_exports(&mut self, assignment: &VolumeAssignment) {
+    /// `inherited` is only for the first call, before the volume serves.
+    pub fn open_exports(
+        &mut self,
+        assignment: &VolumeAssignment,
+        mut inherited: Vec<InheritedExport>,
+    ) {
         self.volume_size_bytes = assignment.spec.size_bytes;
         for spec in &assignment.exports {
             if self.exports.iter().all(|export| export.spec != *spec) {
-                self.exports.push(Export::open(spec.clone(), self));
+                let state = inherited.iter_mut().find(|export| export.id == spec.id);
+                let listener = state.and_then(|export| export.listener.take());
+                self.exports.push(Export::open(spec.clone(), self, listener));
             }
         }
         for export in &mut self.exports {
+            let states = inherited.extract_if(.., |state| state.id == export.spec.id);
             match &mut export.server {
-                Server::Nbd(server) => server.set_base_snapshots(&assignment.base_snapshots),
-                Server::Vhost(server) => server.set_volume_size(self.volume_size_bytes),
+                Server::Nbd(server) => {
+                    server.set_base_snapshots(&assignment.base_snapshots);
+                    let connections = states.flat_map(|state| state.nbd_connections);
+                    connections.for_each(|connection| server.adopt_connection(connection));
+                }
+                Server::Vhost(server) => {
+                    server.set_volume_size(self.volume_size_bytes);
+                    let connections = states.flat_map(|state| state.vhost_connections);
+                    connections.for_each(|connection| server.adopt_connection(connection));
+                }
             }
         }
+    }
+
+    /// Meanwhile, new connections wait in the listeners.
+    pub fn set_accepting(&mut self, is_accepting: bool) {
+        self.is_accepting = is_accepting;
+    }
+
+    pub fn has_handshakes(&self) -> bool {
+        self.exports
+            .iter()
+            .any(|export| matches!(&export.server, Server::Nbd(server) if server.has_handshakes()))
+    }
+
+    /// Removes every export. The clients must be drained.
+    pub async fn detach_exports(
+        &mut self,
+        mut nbd_connections: Vec<(ExportId, InheritedNbdConnection)>,
+    ) -> Vec<InheritedExport> {
+        let mut inherited = Vec::new();
+        for Export { spec, listener, server, .. } in std::mem::take(&mut self.exports) {
+            let connections = nbd_connections.extract_if(.., |(export, _)| *export == spec.id);
+            inherited.push(InheritedExport {
+                id: spec.id,
+                listener: listener
+                    .ok()
+                    .and_then(|listener| log_lost_socket(listener.into_inherited())),
+                nbd_connections: connections.map(|(_, connection)| connection).collect(),
+                vhost_connections: match server {
+                    Server::Nbd(_) => Vec::new(),
+                    Server::Vhost(server) => server.detach_connections().await,
+                },
+            });
+        }
+        inherited
     }
 
     /// A socket path has at most 107 bytes, which ids fit better than names.
@@ -85,8 +145,9 @@ impl ExportSet {
     /// Returns `None` if the state of an export changes first. Cancel safe.
     pub async fn wait_for_client(&mut self) -> Option<NegotiatedClient> {
         std::future::poll_fn(|context| {
-            let poll_export =
-                |export: &mut Export| export.poll_client(context, self.volume_size_bytes);
+            let poll_export = |export: &mut Export| {
+                export.poll_client(context, self.volume_size_bytes, self.is_accepting)
+            };
             self.exports.iter_mut().map(poll_export).find(Poll::is_ready).unwrap_or(Poll::Pending)
         })
         .await
@@ -125,11 +186,11 @@ impl From<String> for ListenerFailure {
 }
 
 impl Export {
-    fn open(spec: ExportSpec, set: &ExportSet) -> Self {
+    fn open(spec: ExportSpec, set: &ExportSet, inherited: Option<InheritedListener>) -> Self {
         let (socket_path, credential) = (set.build_socket_path(&spec), set.credential.clone());
         let (socket_dir, socket_check_timer) =
             (set.socket_dir.clone(), Box::pin(sleep(SOCKET_CHECK_INTERVAL)));
-        let listener = bind_listener(&spec, &socket_path, &socket_dir, &credential);
+        let listener = bind_listener(&spec, &socket_path, &socket_dir, &credential, inherited);
         let permits = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT));
         let server = match spec.frontend {
             Frontend::Nbd => {
@@ -167,13 +228,14 @@ impl Export {
         &mut self,
         context: &mut Context<'_>,
         volume_size_bytes: u64,
+        is_accepting: bool,
     ) -> Poll<Option<NegotiatedClient>> {
         loop {
             let client = match &mut self.server {
                 Server::Nbd(server) => server.poll_negotiated_client(context),
                 Server::Vhost(server) => server.poll_started_queue(context),
             };
-            if client.is_ready() {
+            if client.is_ready() || !is_accepting {
                 return client.map(Some);
             }
             if let Server::Vhost(server) = &mut self.server {
@@ -188,7 +250,13 @@ impl Export {
                         continue;
                     }
                     tracing::warn!(path = ?self.socket_path, "socket file was removed; binding it again");
-                    bind_listener(&self.spec, &self.socket_path, &self.socket_dir, &self.credential)
+                    bind_listener(
+                        &self.spec,
+                        &self.socket_path,
+                        &self.socket_dir,
+                        &self.credential,
+                        None,
+                    )
                 }
                 Ok(listener) => match std::task::ready!(listener.poll_accept(context)) {
                     Ok(socket) => {
@@ -200,7 +268,13 @@ impl Export {
                 },
                 Err(failure) => {
                     std::task::ready!(failure.retry_timer.as_mut().poll(context));
-                    bind_listener(&self.spec, &self.socket_path, &self.socket_dir, &self.credential)
+                    bind_listener(
+                        &self.spec,
+                        &self.socket_path,
+                        &self.socket_dir,
+                        &self.credential,
+                        None,
+                    )
                 }
             };
             return Poll::Ready(None);
@@ -233,16 +307,17 @@ fn bind_listener(
     socket_path: &Path,
     socket_dir: &SocketDirectory,
     credential: &TlsCredential,
+    inherited: Option<InheritedListener>,
 ) -> Result<Listener, ListenerFailure> {
     Ok(match (spec.frontend, spec.listen) {
         (Frontend::Nbd, None) | (Frontend::VhostUserBlk, _) => {
-            socket_dir.bind_socket(socket_path).map_err(|error| {
+            socket_dir.bind_socket(socket_path, inherited).map_err(|error| {
                 format!("cannot listen on {socket_path:?} in the controller's socket_dir: {error}")
             })
         }
         (Frontend::Nbd, Some(address)) => {
             let tls_names = spec.requires_tls.then(|| credential.list_tls_names());
-            Listener::bind_tcp(address, tls_names.as_deref())
+            Listener::bind_tcp(address, tls_names.as_deref(), inherited)
                 .map_err(|error| format!("cannot listen on {address}: {error}"))
         }
     }?)

@@ -3,6 +3,7 @@
 use std::fs::{self, File, Metadata, Permissions};
 use std::io;
 use std::net::{IpAddr, SocketAddr};
+use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
@@ -10,9 +11,11 @@ use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll};
 
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_encode};
+use pipevol_files::InheritedFile;
 use pipevol_io::lock_mutex;
 use tokio::net::{TcpListener, TcpStream, UnixListener, UnixSocket, UnixStream};
 
+use super::inheritance::InheritedListener;
 use crate::directory::lock_directory;
 
 const LOCK_FILE_NAME: &str = "sockets.lock";
@@ -37,12 +40,27 @@ impl SocketDirectory {
     }
 
     /// Creates and locks the directory again if it was deleted.
-    pub fn bind_socket(&self, socket_path: &Path) -> io::Result<Listener> {
+    pub fn bind_socket(
+        &self,
+        socket_path: &Path,
+        inherited: Option<InheritedListener>,
+    ) -> io::Result<Listener> {
         let mut lock_file = lock_mutex(&self.lock_file);
         if !is_file_at(&self.path.join(LOCK_FILE_NAME), get_file_id(&lock_file.metadata()?)) {
             *lock_file = lock_socket_directory(&self.path, self.allows_group)?;
         }
-        Listener::bind_unix(socket_path.into(), if self.allows_group { 0o660 } else { 0o600 })
+        let mode = if self.allows_group { 0o660 } else { 0o600 };
+        match inherited {
+            // The configuration may have changed since the previous process bound the socket.
+            Some(InheritedListener { socket, file_id: Some(file_id) })
+                if is_file_at(socket_path, file_id) =>
+            {
+                fs::set_permissions(socket_path, Permissions::from_mode(mode))?;
+                let listener = UnixListener::from_std(OwnedFd::from(socket.0).into())?;
+                Ok(Listener::Unix(Some(listener), socket_path.into(), file_id))
+            }
+            _ => Listener::bind_unix(socket_path.into(), mode),
+        }
     }
 }
 
@@ -57,7 +75,7 @@ fn lock_socket_directory(path: &Path, allows_group: bool) -> io::Result<File> {
 }
 
 /// A device and an inode.
-type FileId = (u64, u64);
+pub type FileId = (u64, u64);
 
 fn get_file_id(metadata: &Metadata) -> FileId {
     (metadata.dev(), metadata.ino())
@@ -68,7 +86,7 @@ fn is_file_at(path: &Path, file_id: FileId) -> bool {
 }
 
 pub enum Listener {
-    /// The socket is absent only during the drop.
+    /// The socket is absent only during the drop, and once the next process has it.
     Unix(Option<UnixListener>, PathBuf, FileId),
     /// Has the scheme and the authority of the URI.
     Tcp(TcpListener, String),
@@ -98,15 +116,34 @@ impl Listener {
     }
 
     /// `tls_names` are those of the node's certificate, if the export requires TLS.
-    pub fn bind_tcp(address: SocketAddr, tls_names: Option<&[String]>) -> io::Result<Self> {
+    pub fn bind_tcp(
+        address: SocketAddr,
+        tls_names: Option<&[String]>,
+        inherited: Option<InheritedListener>,
+    ) -> io::Result<Self> {
         let origin = match tls_names {
             Some(names) => format!("nbds://{}", find_certified_address(address, names)?),
             None if address.ip().is_loopback() => format!("nbd://{address}"),
             None => return Err(io::Error::other("only a loopback address can go without TLS")),
         };
-        let listener = std::net::TcpListener::bind(address)?;
+        let listener = match inherited {
+            Some(inherited) => OwnedFd::from(inherited.socket.0).into(),
+            None => std::net::TcpListener::bind(address)?,
+        };
         listener.set_nonblocking(true)?;
         Ok(Self::Tcp(TcpListener::from_std(listener)?, origin))
+    }
+
+    /// Keeps the socket file, and the connections that wait to be accepted.
+    pub fn into_inherited(mut self) -> io::Result<InheritedListener> {
+        let (socket, file_id) = match &mut self {
+            Self::Unix(listener, _, file_id) => {
+                let listener = listener.take().expect("the listener is not dropped");
+                (InheritedFile(OwnedFd::from(listener.into_std()?).into()), Some(*file_id))
+            }
+            Self::Tcp(listener, _) => (InheritedFile::duplicate_descriptor(listener)?, None),
+        };
+        Ok(InheritedListener { socket, file_id })
     }
 
     pub fn poll_accept(&self, context: &mut Context<'_>) -> Poll<io::Result<ClientSocket>> {
@@ -147,7 +184,7 @@ fn find_certified_address(listen: SocketAddr, tls_names: &[String]) -> io::Resul
 
 impl Drop for Listener {
     fn drop(&mut self) {
-        let Self::Unix(listener, path, file_id) = self else { return };
+        let Self::Unix(listener @ Some(_), path, file_id) = self else { return };
         if is_file_at(path, *file_id) {
             // A file that stays behind refuses connections, and the next bind replaces it.
             let _ = fs::remove_file(path);

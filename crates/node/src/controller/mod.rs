@@ -3,7 +3,7 @@
 //! The data path runs on the event loops: a request passes from [`nbd_task`] or
 //! [`vhost_queue_task`] through [`pipeline`] to [`shard_task`]. Everything else runs on Tokio:
 //! [`supervisor`] follows the assignments and runs one [`volume_task`] for each volume, which owns
-//! that volume's [`export`]s and [`data_path`].
+//! that volume's [`export`]s and [`data_path`]. [`handover`] passes them all to the next process.
 
 mod assignment_cache;
 mod background_client;
@@ -15,6 +15,8 @@ mod data_path;
 mod descriptor_budget;
 mod diff_queries;
 mod export;
+mod handover;
+mod inheritance;
 mod link_authorization;
 mod listener;
 mod local_client;
@@ -36,9 +38,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use pipevol_api::{
-    ApiError, ControllerConfig, NodeAgent, NodeReport, Registration, ShutdownTrigger, TlsCredential,
-};
+use pipevol_api::{ApiError, ControllerConfig, NodeAgent, NodeReport, Registration, TlsCredential};
+use pipevol_files::claim_inheritance;
 use pipevol_io::{EventLoopPool, LinkConnector};
 use pipevol_protocol::{BootId, Checksum};
 use pipevol_replication::channels::MAX_CHANNEL_COUNT;
@@ -47,6 +48,10 @@ use pipevol_supervision::pipeline::MemoryBudget;
 use tokio::net::TcpListener;
 
 use self::assignment_cache::AssignmentCache;
+pub use self::handover::ProcessReplacer;
+use self::handover::serve_volumes;
+pub use self::inheritance::HANDOVER_FORMAT;
+use self::inheritance::Inheritance;
 use self::listener::SocketDirectory;
 use self::memory_release::{compute_default_budget_bytes, release_memory_after_bursts};
 use self::replica_link::LinkSettings;
@@ -67,6 +72,8 @@ pub enum ControllerError {
     Directory { path: PathBuf, cause: io::Error },
     #[error("cannot listen on {address}: {cause}")]
     Listen { address: SocketAddr, cause: io::Error },
+    #[error("cannot read what the previous process has passed on: {0}")]
+    Inheritance(io::Error),
     #[error(transparent)]
     HealthListen(#[from] HealthListenError),
 }
@@ -87,8 +94,12 @@ struct NodeContext {
 /// Runs until `shutdown` completes and every volume has drained and stopped.
 pub async fn run_controller(
     config: ControllerConfig,
-    shutdown: impl ShutdownTrigger,
+    shutdown: impl Future<Output = ()>,
+    replacer: &mut impl ProcessReplacer,
 ) -> Result<(), ControllerError> {
+    let inheritance = replacer.take_inheritance().map(|text| claim_inheritance(&text)).transpose();
+    let inheritance: Inheritance =
+        inheritance.map_err(ControllerError::Inheritance)?.unwrap_or_default();
     let ControllerConfig { data_dir, socket_dir, node, cluster, .. } = &config;
     let data_lock = lock_directory(data_dir, "lock")
         .map_err(|cause| ControllerError::Directory { path: data_dir.clone(), cause })?;
@@ -134,11 +145,12 @@ pub async fn run_controller(
     let _health_server = start_health_server(config.health_listen, &context.agent).await?;
     let _stage_reporter =
         start_stage_reporter(context.event_loops.get_stage_registry(), &context.agent);
-    let shutdown = shutdown.wait_for_shutdown(context.agent.to_receiver());
-    let mut supervisor = Supervisor::start(context, cache);
+    let agent = context.agent.clone();
+    let mut supervisor = Supervisor::start(context, cache, inheritance);
     let result = tokio::select! {
+        biased;
         () = shutdown => Ok(()),
-        () = supervisor.follow_assignments() => Ok(()),
+        never = serve_volumes(&mut supervisor, &agent, replacer) => match never {},
         () = release_memory_after_bursts(&memory_budget) => Ok(()),
         result = accept_readiness_probes(node.listen) => result,
     };

@@ -17,6 +17,7 @@ use tokio::time::{sleep, timeout};
 
 use super::connection_set::ConnectionSet;
 use super::export::{ClientTransport, MAX_CONNECTION_COUNT, NegotiatedClient, acquire_permit};
+use super::inheritance::{InheritedNbdConnection, NbdSession};
 use super::listener::ClientSocket;
 
 const MAX_PENDING_HANDSHAKES: usize = 2 * MAX_CONNECTION_COUNT;
@@ -104,9 +105,32 @@ impl NbdServer {
             let permit = permit.unwrap_or_else(|| acquire_permit(permits))?;
             let connection = connections.add_connection(stream.share_socket(), open_at)?;
             connection.wait_for_predecessors(|state| state.is_displaced).await;
-            let transport = ClientTransport::Nbd(stream, transmission, connection);
+            let transport = ClientTransport::Nbd(stream, NbdSession::new(transmission), connection);
             Some(Ok(NegotiatedClient { export, transport, open_at, permit }))
         });
+    }
+
+    /// The volume must not have served yet. The write fence then knows no earlier write, and holds each
+    /// write of the connection until that is proven open after the takeover. So `open_at` needs no test.
+    pub fn adopt_connection(
+        &mut self,
+        InheritedNbdConnection { socket, session }: InheritedNbdConnection,
+    ) {
+        let mut stream = Stream::new(socket.0.into());
+        if self.spec.listen.is_some() {
+            stream = stream.with_acknowledgement_tracking();
+        }
+        let (export, open_at) = (self.spec.clone(), Instant::now());
+        let Some(permit) = acquire_permit(self.permits.clone()) else { return };
+        let connection = self.connections.add_connection(stream.share_socket(), open_at);
+        self.handshakes.start_handshake(async move {
+            let transport = ClientTransport::Nbd(stream, session, connection?);
+            Some(Ok(NegotiatedClient { export, transport, open_at, permit }))
+        });
+    }
+
+    pub fn has_handshakes(&self) -> bool {
+        !self.handshakes.is_empty()
     }
 
     pub fn poll_negotiated_client(&mut self, context: &mut Context<'_>) -> Poll<NegotiatedClient> {

@@ -4,12 +4,15 @@ use std::io;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use pipevol_files::InheritedFile;
 use pipevol_frontend::nbd::{ClientMessage, ReplyContext, ReplyWriter, Transmission};
 use pipevol_io::{Connection, Context, SendQueue, Stream, Task, Turn};
 use pipevol_protocol::Operation;
 use pipevol_supervision::pipeline::SocketQueues;
+use tokio::sync::oneshot;
 
 use super::connection_set::ConnectionHandle;
+use super::inheritance::{InheritedNbdConnection, NbdSession, log_lost_socket};
 use super::nbd_prover::NbdProver;
 use super::pipeline::{ClientInput, Pipeline};
 
@@ -33,17 +36,28 @@ pub struct NbdTask {
     is_sending: bool,
     /// All replies are in the socket, and input is discarded until the client closes or this passes.
     linger_deadline: Option<Instant>,
+    /// See [`ClientInput::Detach`].
+    detach_request: Option<oneshot::Sender<InheritedNbdConnection>>,
 }
 
 impl Task for NbdTask {
     type Message = ClientInput;
 
     fn handle_message(&mut self, _now: Instant, message: ClientInput) {
-        message.apply_to_pipeline(&mut self.pipeline);
+        match message {
+            ClientInput::Detach(sender) => self.detach_request = Some(sender),
+            message => message.apply_to_pipeline(&mut self.pipeline),
+        }
     }
 
     fn run_turn(&mut self) -> Turn {
         if self.prover.is_displaced() {
+            return Turn::Exit;
+        }
+        if let Some(sender) = self.detach_request.take() {
+            if let Some(connection) = self.to_inherited() {
+                let _ = sender.send(connection);
+            }
             return Turn::Exit;
         }
         let now = Instant::now();
@@ -90,13 +104,17 @@ impl NbdTask {
     pub fn new(
         context: &Context,
         stream: Stream,
-        transmission: Transmission,
+        session: NbdSession,
         connection: ConnectionHandle,
         open_at: Instant,
         pipeline: Pipeline<ReplyContext>,
         span: tracing::Span,
     ) -> io::Result<Self> {
-        let socket = Connection::new(context, stream)?;
+        let NbdSession { transmission, unparsed_input, unsent_output, is_receiving, is_sending } =
+            session;
+        let mut socket = Connection::new(context, stream)?;
+        socket.input.push_slice(&unparsed_input);
+        socket.output.push_bytes(unsent_output.into());
         let prover = NbdProver::new(connection, &socket, open_at);
         Ok(Self {
             socket,
@@ -104,10 +122,25 @@ impl NbdTask {
             pipeline,
             prover,
             span,
-            is_receiving: true,
-            is_sending: true,
+            is_receiving,
+            is_sending,
             linger_deadline: None,
+            detach_request: None,
         })
+    }
+
+    /// Returns `None` with TLS, whose keys stay in this process.
+    fn to_inherited(&self) -> Option<InheritedNbdConnection> {
+        let socket = self.socket.get_plaintext_socket().filter(|_| self.pipeline.is_drained())?;
+        let session = NbdSession {
+            transmission: self.transmission.clone(),
+            unparsed_input: self.socket.input.peek_bytes().to_vec(),
+            unsent_output: Vec::from_iter(self.socket.output.iter_slices()).concat(),
+            is_receiving: self.is_receiving,
+            is_sending: self.is_sending,
+        };
+        let socket = log_lost_socket(InheritedFile::duplicate_descriptor(socket))?;
+        Some(InheritedNbdConnection { socket, session })
     }
 
     /// Input that is unread at the close of a TCP socket, or arrives later, resets it and discards the

@@ -6,8 +6,10 @@ use pipevol_io::{Context, Mailbox};
 use pipevol_protocol::{ShardIndex, VolumeId};
 use pipevol_replication::{ClientId, ShardReply, ShardRequest};
 use pipevol_supervision::pipeline::{self, ClientSettings, PipelineConfig, PipelineOutput};
+use tokio::sync::oneshot;
 
 use super::batch_timer::BatchTimer;
+use super::inheritance::InheritedNbdConnection;
 use super::shard_task::ShardInput;
 
 /// `C` is what the frontend needs to reply to a request.
@@ -20,6 +22,11 @@ pub enum ClientInput {
     Close {
         deadline: Instant,
     },
+    /// See [`Pipeline::set_paused`]. The sender is dropped once the client has no outstanding request.
+    Pause(oneshot::Sender<()>),
+    Resume,
+    /// A paused NBD connection without TLS ends its task, and sends its state. Any other client ignores it.
+    Detach(oneshot::Sender<InheritedNbdConnection>),
 }
 
 impl ClientInput {
@@ -28,6 +35,12 @@ impl ClientInput {
             Self::Reply(reply) => pipeline.handle_reply(reply),
             Self::Configure(settings) => pipeline.set_settings(settings),
             Self::Close { deadline } => pipeline.set_close_deadline(deadline),
+            Self::Pause(drain_signal) => {
+                pipeline.get_output().drain_signal = Some(drain_signal);
+                pipeline.set_paused(true);
+            }
+            Self::Resume => pipeline.set_paused(false),
+            Self::Detach(_) => {}
         }
     }
 }
@@ -39,6 +52,7 @@ pub struct ShardMailboxes {
     /// Each with the requests that the batcher holds.
     shards: Vec<(Mailbox<ShardInput>, Vec<ShardInput>)>,
     batch_timer: BatchTimer,
+    drain_signal: Option<oneshot::Sender<()>>,
 }
 
 pub fn create_pipeline<C>(
@@ -56,6 +70,7 @@ pub fn create_pipeline<C>(
         context: context.clone(),
         shards: shards.iter().map(|shard| (shard.clone(), Vec::new())).collect(),
         batch_timer: BatchTimer::new(context, volume),
+        drain_signal: None,
     };
     Pipeline::new(Instant::now(), config, output, context.get_waker().clone())
 }
@@ -79,7 +94,9 @@ impl PipelineOutput for ShardMailboxes {
         self.batch_timer.record_admission(now, received_at);
     }
 
-    fn report_drained(&mut self) {}
+    fn report_drained(&mut self) {
+        self.drain_signal = None;
+    }
 }
 
 impl Drop for ShardMailboxes {

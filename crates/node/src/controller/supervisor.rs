@@ -2,21 +2,24 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
+use std::pin::pin;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use pipevol_api::{Assignments, AssignmentsVersion, NodeAgent, VolumeAssignment};
 use pipevol_io::lock_mutex;
-use pipevol_protocol::{RecordCopy, VolumeId};
+use pipevol_protocol::VolumeId;
 use pipevol_replication::HostEvidence;
-use pipevol_supervision::AssignmentTracker;
-use tokio::sync::mpsc;
+use pipevol_supervision::{AssignmentTracker, HandoverObstacle, is_cache_confirmed};
+use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tracing::Instrument;
 
 use super::NodeContext;
-use super::assignment_cache::{AssignmentCache, is_cache_confirmed};
-use super::volume_task::{StopCause, VolumeTask, VolumeUpdate};
+use super::assignment_cache::AssignmentCache;
+use super::handover::StepOrder;
+use super::inheritance::{Inheritance, InheritedExport, InheritedVolume};
+use super::volume_task::{StopCause, VolumeInput, VolumeTask, VolumeUpdate};
 
 /// Limits the rate of takeover attempts when a volume stops while it is still assigned.
 const RESTART_DELAY: Duration = Duration::from_millis(500);
@@ -53,36 +56,59 @@ pub struct Supervisor {
     unconfirmed_volumes: BTreeMap<VolumeId, VolumeAssignment>,
     pending_versions: PendingVersions,
     /// One entry for each element of `tasks`.
-    volumes: BTreeMap<VolumeId, mpsc::UnboundedSender<VolumeUpdate>>,
-    tasks: JoinSet<(VolumeId, Option<Arc<RecordCopy>>)>,
+    volumes: BTreeMap<VolumeId, mpsc::UnboundedSender<VolumeInput>>,
+    tasks: JoinSet<(VolumeId, Option<StopCause>)>,
+    assignments: watch::Receiver<Option<Arc<Assignments>>>,
+    handover_order: Option<StepOrder>,
 }
 
 impl Supervisor {
     /// The cached exports are listening when this returns.
-    pub fn start(context: NodeContext, cache: AssignmentCache) -> Self {
+    pub fn start(context: NodeContext, cache: AssignmentCache, inheritance: Inheritance) -> Self {
         let cached_volumes = cache.list_volumes().to_vec();
         let mut supervisor = Self {
+            assignments: context.agent.subscribe_assignments(),
             context: Arc::new(context),
             tracker: AssignmentTracker::new(cache.get_markers().clone()),
             cache,
-            unconfirmed_volumes: cached_volumes
-                .iter()
-                .map(|cached| (cached.spec.id, cached.clone()))
-                .collect(),
+            unconfirmed_volumes: BTreeMap::new(),
             pending_versions: Arc::default(),
             volumes: BTreeMap::new(),
             tasks: JoinSet::new(),
+            handover_order: None,
         };
-        cached_volumes.iter().for_each(|assignment| supervisor.start_volume(assignment));
+        supervisor.adopt_volumes(inheritance);
+        for cached in cached_volumes {
+            if !supervisor.volumes.contains_key(&cached.spec.id) {
+                supervisor.start_volume(&cached, Vec::new());
+                supervisor.unconfirmed_volumes.insert(cached.spec.id, cached);
+            }
+        }
         supervisor
     }
 
-    pub async fn follow_assignments(&mut self) {
-        let mut receiver = self.context.agent.subscribe_assignments();
+    /// No volume may be running. `inheritance` is from the previous process, or from this one if its
+    /// successor did not start.
+    pub fn adopt_volumes(&mut self, inheritance: Inheritance) {
+        for InheritedVolume { assignment, synced_epoch, exports } in inheritance.volumes {
+            let volume = assignment.spec.id;
+            synced_epoch.into_iter().for_each(|epoch| self.cache.set_synced_epoch(volume, epoch));
+            self.start_volume(&assignment, exports);
+            self.unconfirmed_volumes.insert(volume, assignment);
+        }
+        for (volume, assignment) in self.tracker.get_assignments().clone() {
+            self.send_update(volume, VolumeUpdate { assignment: Some(assignment), guard: None });
+        }
+    }
+
+    /// It never returns in the middle of an update.
+    pub async fn follow_assignments_during(&mut self, future: impl Future<Output = ()>) {
+        let mut future = pin!(future);
         loop {
             tokio::select! {
-                Ok(()) = receiver.changed() => {
-                    let Some(assignments) = receiver.borrow_and_update().clone() else { continue };
+                () = &mut future => return,
+                Ok(()) = self.assignments.changed() => {
+                    let Some(assignments) = self.assignments.borrow_and_update().clone() else { continue };
                     self.apply_assignments(assignments).await;
                 }
                 () = self.cache.wait_for_retry() => {
@@ -94,14 +120,46 @@ impl Supervisor {
         }
     }
 
+    /// Also applies to the volumes that start later. `None` cancels the handover.
+    pub fn set_handover_step(&mut self, order: Option<StepOrder>) {
+        self.handover_order = order;
+        self.volumes.keys().for_each(|volume| self.send_handover_step(*volume));
+    }
+
+    fn send_handover_step(&self, volume: VolumeId) {
+        if let Some(order) = &self.handover_order {
+            let assignment = self.tracker.get_assignments().get(&volume);
+            let name = assignment.map_or(volume.to_string(), |assignment| assignment.name.clone());
+            order.obstacles.send_modify(|obstacles| {
+                obstacles.insert(volume, (name, HandoverObstacle::Changing));
+            });
+        }
+        let _ = self.volumes[&volume].send(VolumeInput::Handover(self.handover_order.clone()));
+    }
+
+    /// Waits for the end of every task, after the last step of a handover.
+    pub async fn collect_inheritance(&mut self) -> Inheritance {
+        let mut inheritance = Inheritance::default();
+        while let Some(exit) = self.tasks.join_next().await {
+            if let Ok((_, Some(StopCause::HandedOver(volume)))) = exit {
+                inheritance.volumes.push(*volume);
+            }
+        }
+        (self.volumes, self.unconfirmed_volumes, self.handover_order) = Default::default();
+        inheritance
+    }
+
     pub async fn stop_volumes(mut self) {
         for volume in self.volumes.values() {
-            let _ = volume.send(VolumeUpdate { assignment: None, guard: None });
+            let _ =
+                volume.send(VolumeInput::Update(VolumeUpdate { assignment: None, guard: None }));
         }
         let exits = self.tasks.join_all().await.into_iter();
-        self.cache
-            .store_clean_stops(exits.filter_map(|(volume, copy)| Some((volume, copy?))))
-            .await;
+        let records = exits.filter_map(|(volume, cause)| match cause? {
+            StopCause::Requested { synced_record } => Some((volume, synced_record?)),
+            _ => None,
+        });
+        self.cache.store_clean_stops(records).await;
     }
 
     async fn apply_assignments(&mut self, assignments: Arc<Assignments>) {
@@ -128,6 +186,9 @@ impl Supervisor {
     fn handle_task_exit(&mut self, volume: VolumeId) {
         self.volumes.remove(&volume);
         self.unconfirmed_volumes.remove(&volume);
+        if let Some(order) = &self.handover_order {
+            order.obstacles.send_modify(|obstacles| drop(obstacles.remove(&volume)));
+        }
         if let Some(assignment) = self.tracker.get_assignments().get(&volume) {
             self.send_update(
                 volume,
@@ -148,39 +209,43 @@ impl Supervisor {
                 "restarting a volume whose cached assignment was wrong"
             );
         }
-        if let (Some(assignment), false) = (&update.assignment, self.volumes.contains_key(&volume))
-        {
-            self.start_volume(assignment);
+        let is_new = !self.volumes.contains_key(&volume);
+        if let (Some(assignment), true) = (&update.assignment, is_new) {
+            self.start_volume(assignment, Vec::new());
         }
         // If the task has ended, `handle_task_exit` updates its successor.
-        let _ = self.volumes[&volume].send(update);
+        let _ = self.volumes[&volume].send(VolumeInput::Update(update));
+        if self.handover_order.is_some() && is_new {
+            self.send_handover_step(volume);
+        }
     }
 
-    fn start_volume(&mut self, assignment: &VolumeAssignment) {
+    fn start_volume(&mut self, assignment: &VolumeAssignment, exports: Vec<InheritedExport>) {
         let volume = assignment.spec.id;
         let _span = tracing::info_span!("volume", name = assignment.name).entered();
         let (sender, updates) = mpsc::unbounded_channel();
 
         let synced_epoch = self.cache.find_synced_epoch(volume);
         let host = HostEvidence { boot_id: self.context.boot_id, synced_epoch };
-        let task = VolumeTask::new(self.context.clone(), assignment.clone(), host, updates);
+        let task =
+            VolumeTask::new(self.context.clone(), assignment.clone(), host, exports, updates);
         self.volumes.insert(volume, sender);
         self.tasks.spawn(supervise_volume(volume, task).in_current_span());
     }
 }
 
-/// Returns when `task` has ended, even by a panic, and a successor may start. The record is that of a clean stop.
+/// Returns when `task` has ended, even by a panic, and a successor may start.
 async fn supervise_volume(
     volume: VolumeId,
     task: io::Result<VolumeTask>,
-) -> (VolumeId, Option<Arc<RecordCopy>>) {
+) -> (VolumeId, Option<StopCause>) {
     let result = match task {
         Ok(task) => tokio::spawn(task.run().in_current_span()).await.map_err(io::Error::other),
         Err(error) => Err(error),
     };
     match result {
-        Ok(StopCause::Requested { synced_record }) => return (volume, synced_record),
-        Ok(cause) => tracing::warn!(?cause, "the volume's controller stopped"),
+        Ok(StopCause::Failed(cause)) => tracing::warn!(?cause, "the volume's controller stopped"),
+        Ok(cause) => return (volume, Some(cause)),
         Err(error) => tracing::error!(%error, "the volume's controller failed"),
     }
     tokio::time::sleep(RESTART_DELAY).await;

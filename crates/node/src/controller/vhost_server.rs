@@ -5,25 +5,28 @@
 //! can closing its socket while that holds unread descriptors.
 
 use std::io;
+use std::os::fd::OwnedFd;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 
 use pipevol_api::ExportSpec;
+use pipevol_files::InheritedFile;
 use pipevol_frontend::vhost_user::{
-    self, Device, MAX_QUEUE_COUNT, MappingQuota, MessageReader, ProtocolError,
+    self, Device, InheritedDevice, MAX_QUEUE_COUNT, MappingQuota, MessageReader, ProtocolError,
 };
 use pipevol_protocol::View;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio::io::Interest;
 use tokio::net::UnixStream;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
-use tokio::time::{sleep, timeout};
+use tokio::time::{sleep, timeout, timeout_at};
 use tracing::Instrument;
 
 use super::connection_set::{ConnectionHandle, ConnectionSet};
 use super::export::{ClientTransport, NegotiatedClient, acquire_permit};
+use super::inheritance::{InheritedVhostConnection, log_lost_socket};
 
 /// QEMU 7.2.0 handles an announcement even while it waits for a reply, and then confuses the
 /// two replies. An announcement therefore waits until the connection has been idle for this long.
@@ -32,6 +35,11 @@ const ANNOUNCEMENT_DELAY: Duration = Duration::from_millis(500);
 const MEMORY_CHANGE_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a new queue waits for a stopped one to release its permit.
 const QUEUE_PERMIT_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a handover waits for a connection that is in the middle of a message, before it closes that.
+const DETACH_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// Asks a connection to end, and to send its state.
+type DetachRequest = oneshot::Sender<InheritedVhostConnection>;
 
 /// Dropping it closes each connection once the data path has drained its queues.
 pub struct VhostServer {
@@ -43,6 +51,7 @@ pub struct VhostServer {
     mapping_quota: MappingQuota,
     /// Completes when the socket of the latest refused connection is closed.
     pending_close: Option<oneshot::Receiver<()>>,
+    detach_senders: Vec<oneshot::Sender<DetachRequest>>,
 }
 
 /// What the connections of one export share.
@@ -73,6 +82,7 @@ impl VhostServer {
             connection_permits,
             mapping_quota: MappingQuota::default(),
             pending_close: None,
+            detach_senders: Vec::new(),
         }
     }
 
@@ -94,7 +104,38 @@ impl VhostServer {
         Poll::Ready(())
     }
 
+    /// The queues must be drained.
+    pub async fn detach_connections(mut self) -> Vec<InheritedVhostConnection> {
+        let receivers = Vec::from_iter(self.detach_senders.drain(..).filter_map(|connection| {
+            let (sender, receiver) = oneshot::channel();
+            connection.send(sender).ok().map(|()| receiver)
+        }));
+        let (deadline, mut connections) = (Instant::now() + DETACH_TIMEOUT, Vec::new());
+        for receiver in receivers {
+            let result = timeout_at(deadline.into(), receiver).await.map_err(io::Error::from);
+            connections.extend(log_lost_socket(result).and_then(Result::ok));
+        }
+        connections
+    }
+
+    pub fn adopt_connection(&mut self, inherited: InheritedVhostConnection) {
+        let InheritedVhostConnection { socket, device, message } = inherited;
+        if let Some(socket) = log_lost_socket(UnixStream::from_std(OwnedFd::from(socket.0).into()))
+        {
+            self.start_connection(socket, message.into(), Some(device));
+        }
+    }
+
     pub fn add_connection(&mut self, socket: UnixStream) {
+        self.start_connection(socket, MessageReader::default(), None);
+    }
+
+    fn start_connection(
+        &mut self,
+        socket: UnixStream,
+        reader: MessageReader,
+        inherited: Option<InheritedDevice>,
+    ) {
         let Some(permit) = acquire_permit(self.connection_permits.clone()) else {
             let (sender, receiver) = oneshot::channel();
             self.pending_close = Some(receiver);
@@ -107,10 +148,14 @@ impl VhostServer {
             is_read_only: export.spec.view != View::Head,
         });
         device.set_mapping_quota(self.mapping_quota.clone());
+        let (detach_sender, detach_request) = oneshot::channel();
+        self.detach_senders.retain(|sender| !sender.is_closed());
+        self.detach_senders.push(detach_sender);
+        let (socket, handle) = (socket.into(), None);
         let connection =
-            Connection { device, socket: socket.into(), handle: None, export, _permit: permit };
+            Connection { device, socket, reader, handle, export, detach_request, _permit: permit };
         let (runtime, task) =
-            (tokio::runtime::Handle::current(), connection.run().in_current_span());
+            (tokio::runtime::Handle::current(), connection.run(inherited).in_current_span());
         spawn_thread(move || runtime.block_on(task));
     }
 }
@@ -131,15 +176,17 @@ struct Connection {
     /// Dropped before `socket`, so that a client that sees the close can reuse its memory.
     device: Device,
     socket: Arc<UnixStream>,
+    reader: MessageReader,
     /// Present once the client has configured a queue, which completes its handshake.
     handle: Option<Arc<ConnectionHandle>>,
     export: ExportHandle,
+    detach_request: oneshot::Receiver<DetachRequest>,
     _permit: OwnedSemaphorePermit,
 }
 
 impl Connection {
-    async fn run(mut self) {
-        if let Err(error) = self.serve_client().await
+    async fn run(mut self, inherited: Option<InheritedDevice>) {
+        if let Err(error) = self.serve_client(inherited).await
             && !is_closed(&self.socket)
         {
             tracing::warn!(%error, "closing a vhost-user connection");
@@ -147,11 +194,21 @@ impl Connection {
         self.device.abort_queues().await;
     }
 
-    async fn serve_client(&mut self) -> Result<(), ProtocolError> {
-        let mut reader = MessageReader::default();
+    async fn serve_client(
+        &mut self,
+        inherited: Option<InheritedDevice>,
+    ) -> Result<(), ProtocolError> {
+        if let Some(inherited) = inherited {
+            self.device.resume_device(inherited)?;
+            self.start_queues().await?;
+        }
         loop {
             let message = tokio::select! {
-                message = read_socket(&self.socket, || reader.receive_message(&self.socket)) => message?,
+                message = read_socket(&self.socket, || self.reader.receive_message(&self.socket)) => message?,
+                Ok(sender) = &mut self.detach_request, if !self.detach_request.is_terminated() => {
+                    let _ = sender.send(self.suspend_connection()?);
+                    return Ok(());
+                }
                 result = self.export.volume_size_bytes.changed() => {
                     if result.is_err() {
                         return Ok(self.drain_queues().await?);
@@ -177,6 +234,14 @@ impl Connection {
             reply.iter().try_for_each(|reply| reply.send_to_socket(&self.socket))?;
             tokio::task::yield_now().await;
         }
+    }
+
+    fn suspend_connection(&mut self) -> io::Result<InheritedVhostConnection> {
+        Ok(InheritedVhostConnection {
+            socket: InheritedFile::duplicate_descriptor(&self.socket)?,
+            device: self.device.suspend_device()?,
+            message: std::mem::take(&mut self.reader).into(),
+        })
     }
 
     /// The export has been removed.

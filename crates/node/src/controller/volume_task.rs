@@ -9,20 +9,32 @@ use std::time::{Duration, Instant};
 use pipevol_api::{EventKind, NodeEvent, VolumeAssignment, VolumeReport};
 use pipevol_protocol::{CommitOutcome, OwnerId, RecordCopy, VolumeEvent};
 use pipevol_replication::HostEvidence;
-use pipevol_supervision::{DriverAction, VolumeDriver};
+use pipevol_supervision::{DriverAction, HandoverObstacle, HandoverStep, VolumeDriver};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
 use super::NodeContext;
+use super::assignment_cache::strip_replication_state;
 use super::backup_jobs::BackupJobs;
 use super::data_path::{DataPath, DataPathEvent};
 use super::diff_queries::DiffQueries;
 use super::export::ExportSet;
+use super::handover::StepOrder;
+use super::inheritance::{InheritedExport, InheritedVolume};
 use super::supervisor::VersionGuard;
 
 /// The manager derives rates from the counters in successive heartbeats, so they must be recent.
 const BUSY_REPORT_INTERVAL: Duration = Duration::from_millis(50);
 const IDLE_REPORT_INTERVAL: Duration = Duration::from_millis(500);
+/// How long a handover waits for the clients that are still in their handshake, before it closes them.
+const HANDSHAKE_GRACE_PERIOD: Duration = Duration::from_secs(1);
+
+#[expect(clippy::large_enum_variant, reason = "the large variant is the usual one")]
+pub enum VolumeInput {
+    Update(VolumeUpdate),
+    /// `None` cancels the handover.
+    Handover(Option<StepOrder>),
+}
 
 pub struct VolumeUpdate {
     /// `None` stops the task, whatever follows.
@@ -30,9 +42,14 @@ pub struct VolumeUpdate {
     pub guard: Option<Arc<VersionGuard>>,
 }
 
-#[derive(Debug)]
 pub enum StopCause {
     Requested { synced_record: Option<Arc<RecordCopy>> },
+    HandedOver(Box<InheritedVolume>),
+    Failed(FailureCause),
+}
+
+#[derive(Debug)]
+pub enum FailureCause {
     OwnershipLost,
     ShardFailed,
 }
@@ -47,7 +64,11 @@ pub struct VolumeTask {
     commits: JoinSet<Option<CommitOutcome>>,
     next_report_at: Option<Instant>,
     guards: Vec<Arc<VersionGuard>>,
-    updates: mpsc::UnboundedReceiver<VolumeUpdate>,
+    updates: mpsc::UnboundedReceiver<VolumeInput>,
+    handover_order: Option<StepOrder>,
+    handshake_deadline: Option<Instant>,
+    /// Present from the last step of a handover, if the volume has exports.
+    inheritance: Option<Box<InheritedVolume>>,
 }
 
 impl VolumeTask {
@@ -56,7 +77,8 @@ impl VolumeTask {
         context: Arc<NodeContext>,
         assignment: VolumeAssignment,
         host: HostEvidence,
-        updates: mpsc::UnboundedReceiver<VolumeUpdate>,
+        inherited_exports: Vec<InheritedExport>,
+        updates: mpsc::UnboundedReceiver<VolumeInput>,
     ) -> io::Result<Self> {
         let data_path = DataPath::start(&context, &assignment)?;
         let mut exports = ExportSet::new(
@@ -64,7 +86,7 @@ impl VolumeTask {
             context.credential.clone(),
             assignment.spec.id,
         );
-        exports.open_exports(&assignment);
+        exports.open_exports(&assignment, inherited_exports);
         Ok(Self {
             context,
             driver: VolumeDriver::new(OwnerId(rand::random()), assignment, host),
@@ -76,6 +98,9 @@ impl VolumeTask {
             next_report_at: None,
             guards: Vec::new(),
             updates,
+            handover_order: None,
+            handshake_deadline: None,
+            inheritance: None,
         })
     }
 
@@ -92,6 +117,11 @@ impl VolumeTask {
         let now = Instant::now();
 
         self.execute_actions(now)?;
+        if self.data_path.is_drained() {
+            self.driver.handle_drained_clients(now);
+            self.execute_actions(now)?;
+        }
+        self.publish_obstacle(now);
         self.publish_report(now);
         if self.driver.has_applied_updates() {
             self.guards.clear();
@@ -100,13 +130,17 @@ impl VolumeTask {
     }
 
     async fn handle_next_event(&mut self) -> ControlFlow<StopCause> {
-        let deadline = self.driver.poll_timeout().into_iter().chain(self.next_report_at).min();
+        let deadline = [self.driver.poll_timeout(), self.next_report_at, self.handshake_deadline];
+        let deadline = deadline.into_iter().flatten().min();
         let sleep = tokio::time::sleep_until(deadline.unwrap_or_else(Instant::now).into());
         tokio::select! {
-            Some(update) = self.updates.recv() => {
-                self.guards.extend(update.guard);
-                self.driver.handle_update(update.assignment);
-            }
+            Some(input) = self.updates.recv() => match input {
+                VolumeInput::Update(update) => {
+                    self.guards.extend(update.guard);
+                    self.driver.handle_update(update.assignment);
+                }
+                VolumeInput::Handover(order) => self.begin_handover_step(order).await,
+            },
             client = self.exports.wait_for_client() => {
                 client.into_iter().for_each(|client| self.data_path.add_client(client));
             }
@@ -114,7 +148,9 @@ impl VolumeTask {
                 (DataPathEvent::Report(shard, report), Some(controller)) => {
                     controller.handle_report(Instant::now(), shard, report);
                 }
-                (DataPathEvent::ShardFailed, _) => return ControlFlow::Break(StopCause::ShardFailed),
+                (DataPathEvent::ShardFailed, _) => {
+                    return ControlFlow::Break(self.build_stop_cause(Err(FailureCause::ShardFailed)));
+                }
                 _ => {}
             },
             Some(result) = self.commits.join_next() => {
@@ -125,6 +161,50 @@ impl VolumeTask {
             () = sleep, if deadline.is_some() => {}
         }
         ControlFlow::Continue(())
+    }
+
+    async fn begin_handover_step(&mut self, order: Option<StepOrder>) {
+        let step = order.as_ref().map(|order| order.step);
+        self.handover_order = order;
+        self.exports.set_accepting(step.is_none());
+        self.handshake_deadline =
+            (step == Some(HandoverStep::Sync)).then(|| Instant::now() + HANDSHAKE_GRACE_PERIOD);
+        if step == Some(HandoverStep::Stop) && !self.driver.get_assignment().exports.is_empty() {
+            let nbd_connections = self.data_path.detach_nbd_connections().await;
+            self.inheritance = Some(Box::new(InheritedVolume {
+                assignment: strip_replication_state(self.driver.get_assignment()),
+                synced_epoch: None,
+                exports: self.exports.detach_exports(nbd_connections).await,
+            }));
+        }
+        self.driver.set_handover_step(Instant::now(), step);
+    }
+
+    fn publish_obstacle(&mut self, now: Instant) {
+        self.handshake_deadline.take_if(|deadline| *deadline <= now);
+        let Some(order) = &self.handover_order else { return };
+        let awaits_handshake = self.handshake_deadline.is_some() && self.exports.has_handshakes();
+        let obstacle = (self.driver.find_handover_obstacle(self.data_path.has_clients()))
+            .or(awaits_handshake.then_some(HandoverObstacle::Changing));
+        let VolumeAssignment { name, spec, .. } = self.driver.get_assignment();
+        order.obstacles.send_if_modified(|obstacles| match obstacle {
+            Some(obstacle) => obstacles.insert(spec.id, (name.clone(), obstacle)).is_none(),
+            None => obstacles.remove(&spec.id).is_some(),
+        });
+    }
+
+    /// Connections that are already detached go to the next process, however the controller has ended.
+    fn build_stop_cause(&mut self, result: Result<(), FailureCause>) -> StopCause {
+        let synced_record =
+            self.driver.get_controller().and_then(|controller| controller.get_synced_record());
+        match (self.inheritance.take(), result) {
+            (Some(mut volume), _) => {
+                volume.synced_epoch = synced_record.map(|record| record.membership.epoch);
+                StopCause::HandedOver(volume)
+            }
+            (None, Ok(())) => StopCause::Requested { synced_record },
+            (None, Err(cause)) => StopCause::Failed(cause),
+        }
     }
 
     fn execute_actions(&mut self, now: Instant) -> ControlFlow<StopCause> {
@@ -139,10 +219,12 @@ impl VolumeTask {
                 }
                 DriverAction::OpenExports => {
                     self.data_path.configure_clients(assignment);
-                    self.exports.open_exports(assignment);
+                    self.exports.open_exports(assignment, Vec::new());
                     self.diffs.apply_queries(&assignment.queries, &mut self.data_path);
                     self.backup_jobs.start_jobs(&self.context, assignment, &mut self.data_path);
                 }
+                DriverAction::PauseClients => self.data_path.set_paused(true),
+                DriverAction::ResumeClients => self.data_path.set_paused(false),
                 DriverAction::Command { shard, command } => {
                     self.data_path.send_command(shard, command)
                 }
@@ -167,15 +249,9 @@ impl VolumeTask {
                     });
                 }
                 DriverAction::QueryFinished => {}
-                DriverAction::Stopped { was_requested: true } => {
-                    let synced_record = self
-                        .driver
-                        .get_controller()
-                        .and_then(|controller| controller.get_synced_record());
-                    return ControlFlow::Break(StopCause::Requested { synced_record });
-                }
-                DriverAction::Stopped { .. } => {
-                    return ControlFlow::Break(StopCause::OwnershipLost);
+                DriverAction::Stopped { was_requested } => {
+                    let result = was_requested.then_some(()).ok_or(FailureCause::OwnershipLost);
+                    return ControlFlow::Break(self.build_stop_cause(result));
                 }
             }
         }

@@ -1,13 +1,17 @@
 //! `pipevol manager`, `pipevol controller` and `pipevol replica`.
 
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use anyhow::Result;
-use pipevol_api::{ControllerConfig, ManagerConfig, NodeRole, ReplicaConfig, load_config};
-use rustix::process::{Resource, Signal, getpid, getrlimit, kill_process};
+use anyhow::{Result, ensure};
+use pipevol_api::{
+    ControllerConfig, ManagerConfig, NodeRole, ReplicaConfig, TlsCredential, load_config,
+};
+use pipevol_node::HANDOVER_FORMAT;
+use rustix::process::{Pid, Resource, Signal, getpid, getrlimit, kill_process};
 use rustix::thread::{CapabilitySet, capabilities, set_capabilities};
 
+use super::restart_socket::request_restart;
 use super::restart_trigger::RestartTrigger;
 
 const DESCRIPTOR_TABLE_SIZE: u64 = 16_384;
@@ -26,6 +30,12 @@ pub struct Arguments {
     /// Only check that the config file loads, and exit
     #[arg(long)]
     check: bool,
+    /// With --check: also check that this executable can take the clients of a process with this format
+    #[arg(long, hide = true, requires = "check")]
+    handover_format: Option<u32>,
+    /// Only ask the daemon with this process id to restart, as `systemctl reload` does, and wait for that
+    #[arg(long, value_name = "PID", conflicts_with = "check", value_parser = clap::value_parser!(i32).range(1..))]
+    restart_process: Option<i32>,
     /// Stop when stdin is closed, so that a temporary cluster ends with its creator
     #[arg(long, hide = true)]
     stop_on_stdin_close: bool,
@@ -39,12 +49,16 @@ enum LogFormat {
 }
 
 pub fn run(role: NodeRole, arguments: Arguments) -> Result<()> {
+    if let Some(pid) = arguments.restart_process.and_then(Pid::from_raw) {
+        return request_restart(pid);
+    }
     if arguments.check {
-        return Ok(match role {
-            NodeRole::Manager => load_config::<ManagerConfig>(&arguments.config).map(drop),
-            NodeRole::Controller => load_config::<ControllerConfig>(&arguments.config).map(drop),
-            NodeRole::Replica => load_config::<ReplicaConfig>(&arguments.config).map(drop),
-        }?);
+        let format = arguments.handover_format.unwrap_or(HANDOVER_FORMAT);
+        ensure!(
+            format == HANDOVER_FORMAT,
+            "it reads handover format {HANDOVER_FORMAT}, and not {format}"
+        );
+        return check_config(role, &arguments.config);
     }
     // Reporting a failed log write would panic when the disk that holds the log is full.
     let subscriber = tracing_subscriber::fmt().log_internal_errors(false);
@@ -64,6 +78,20 @@ pub fn run(role: NodeRole, arguments: Arguments) -> Result<()> {
             })
         }
     }
+}
+
+fn check_config(role: NodeRole, path: &Path) -> Result<()> {
+    match role {
+        NodeRole::Manager => drop(load_config::<ManagerConfig>(path)?),
+        NodeRole::Replica => drop(load_config::<ReplicaConfig>(path)?),
+        // A new process that failed on one of these would disconnect the clients of a handover.
+        NodeRole::Controller => {
+            let config: ControllerConfig = load_config(path)?;
+            config.node.validate()?;
+            TlsCredential::load(&config.cluster.credential_file)?;
+        }
+    }
+    Ok(())
 }
 
 /// Once a process has threads, each growth of this table blocks their opens for an RCU grace period.
@@ -91,7 +119,8 @@ fn run_daemon(role: NodeRole, arguments: &Arguments) -> Result<()> {
     tracing::info!(%role, version = env!("CARGO_PKG_VERSION"), "starting");
     become_io_flusher()?;
     expand_descriptor_table()?;
-    let mut trigger = RestartTrigger::new()?;
+    let mut trigger =
+        RestartTrigger::new((role == NodeRole::Controller).then_some(HANDOVER_FORMAT))?;
     if arguments.stop_on_stdin_close {
         std::thread::spawn(|| {
             let _ = io::copy(&mut io::stdin(), &mut io::sink());
@@ -106,7 +135,16 @@ fn run_daemon(role: NodeRole, arguments: &Arguments) -> Result<()> {
             tokio::runtime::Runtime::new()?.block_on(manager)?;
         }
         NodeRole::Controller => {
-            pipevol::block_on(pipevol_node::run_controller(load_config(path)?, &mut trigger))?;
+            let shutdown = async {
+                trigger.stop_signal.as_mut().await;
+                tracing::info!("received a stop signal; draining");
+            };
+            let config = load_config(path)?;
+            pipevol::block_on(pipevol_node::run_controller(
+                config,
+                shutdown,
+                &mut trigger.requests,
+            ))?;
         }
         NodeRole::Replica => {
             pipevol::block_on(pipevol_node::run_replica(load_config(path)?, &mut trigger))?;

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result, bail, ensure};
-use pipevol_api::{Client, FailureDomain, NodeInfo, NodeRole, NodeState, VolumeInfo};
+use pipevol_api::{Client, FailureDomain, NodeInfo, NodeRole, NodeState, ReplicaInfo, VolumeInfo};
 use pipevol_protocol::{VolumeId, VolumeState};
 use tokio::task::JoinSet;
 
@@ -60,6 +60,7 @@ pub async fn restart_cluster(
         bail!("node {name} is down; start it, or run `pipevol node remove {name}` if it is gone");
     }
     confirm_disconnects(&nodes, &confirmation, client).await?;
+    confirm_few_replicas(&nodes, &volumes, &confirmation)?;
     let is_healthy = |volume: &&VolumeInfo| volume.state == VolumeState::Healthy;
     let healthy_ids =
         BTreeSet::from_iter(volumes.iter().filter(is_healthy).map(|volume| volume.id));
@@ -98,13 +99,37 @@ async fn confirm_disconnects(
 ) -> Result<()> {
     let mut volumes = Vec::new();
     for node in nodes.iter().filter(|node| node.role == NodeRole::Controller && !confirmation.yes) {
-        volumes
-            .extend(client.check_stop(std::slice::from_ref(&node.name)).await?.interrupted_volumes);
+        volumes.extend(client.check_stop(std::slice::from_ref(&node.name)).await?.tls_volumes);
     }
     let Some(first_volume) = volumes.first() else { return Ok(()) };
     confirmation.confirm(&format!(
-        "Close the connections of {}, such as {first_volume}? A client that does not reconnect fails.",
+        "Close the TLS connections of {}, such as {first_volume}? A client that does not reconnect fails.",
         format_count(volumes.len(), "attached volume")
+    ))
+}
+
+/// Waiting gives such a volume no further copy, so it cannot keep two while one restarts.
+fn has_few_replicas(volume: &VolumeInfo) -> bool {
+    volume.replica_count == 1 || (volume.replica_count == 2 && volume.min_replica_count < 2)
+}
+
+fn confirm_few_replicas(
+    nodes: &[NodeInfo],
+    volumes: &[VolumeInfo],
+    confirmation: &Confirmation,
+) -> Result<()> {
+    let is_restarted = |replica: &ReplicaInfo| nodes.iter().any(|node| node.name == replica.node);
+    let affected = Vec::from_iter(
+        volumes
+            .iter()
+            .filter(|volume| has_few_replicas(volume) && volume.replicas.iter().any(is_restarted)),
+    );
+    let Some(first_volume) = affected.first() else { return Ok(()) };
+    confirmation.confirm(&format!(
+        "Restart the replicas of {} with fewer than three, such as {}? Meanwhile a volume with two \
+         has one current copy, and the requests of a volume with one wait.",
+        format_count(affected.len(), "volume"),
+        first_volume.name
     ))
 }
 
@@ -115,8 +140,18 @@ async fn run_step(
     client: &Client,
 ) -> Result<()> {
     wait_for_volumes(timeout, async || {
-        let first = client.check_stop(names).await?.obstacles.into_iter().next();
-        Ok(first.map(|obstacle| format!("volume {}: {}", obstacle.volume, obstacle.reason)))
+        let mut obstacles = client.check_stop(names).await?.obstacles;
+        if !obstacles.is_empty() {
+            let is_ready = |volume: &VolumeInfo| {
+                has_few_replicas(volume) && volume.state == VolumeState::Healthy
+            };
+            let volumes = client.list_volumes().await?.into_iter().filter(is_ready);
+            let ready_names = BTreeSet::from_iter(volumes.map(|volume| volume.name));
+            obstacles.retain(|obstacle| !ready_names.contains(&obstacle.volume));
+        }
+        Ok(obstacles
+            .first()
+            .map(|obstacle| format!("volume {}: {}", obstacle.volume, obstacle.reason)))
     })
     .await?;
     let mut restarts = JoinSet::new();

@@ -22,6 +22,7 @@ mod documented_proxy;
 mod export_names;
 mod fairness;
 mod fleet;
+mod handover;
 mod harness;
 mod host_mounts;
 mod integrity;

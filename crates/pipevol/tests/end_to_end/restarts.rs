@@ -7,7 +7,7 @@ use pipevol::cluster::{LocalCluster, reserve_ports};
 
 use crate::harness::*;
 
-fn count_starts(cluster: &TestCluster, node: &str) -> usize {
+pub fn count_starts(cluster: &TestCluster, node: &str) -> usize {
     let log = fs::read_to_string(cluster.get_log_path(node)).unwrap();
     log.matches("daemon: starting").count()
 }
@@ -42,7 +42,6 @@ fn node_restarts_from_its_installed_executable_only_if_that_passes_its_check() {
     // The only manager answers the command from its new process.
     cluster.run_command("node restart manager-1");
     assert_eq!(count_starts(&cluster, "manager-1"), 2);
-    cluster.build_command("node restart controller-1").expect_failure("1 attached volume");
     load.stop_without_errors();
     volume.assert_converged();
 }
@@ -64,18 +63,31 @@ fn cluster_restarts_under_load_and_resumes_after_a_fault() {
             nodes.iter().chain(&["controller-1"]).map(|node| count_starts(&cluster, node)),
         )
     };
-    cluster.build_command("cluster restart").expect_failure("pass --yes");
-
     cluster.run_command("volume set db --min-replicas 3");
-    let mut command = cluster.build_command("cluster restart --yes --step-timeout 3s");
+    let mut command = cluster.build_command("cluster restart --step-timeout 3s");
     command.expect_failure("`pipevol cluster restart --from replica-1`: waited 3s for volume db");
     assert_eq!(list_start_counts(), [2, 2, 1, 1, 1, 1, 1]);
 
     cluster.run_command("volume set db --min-replicas 2");
-    let output = cluster.build_command("cluster restart --yes --from replica-1").output().unwrap();
+    let output = cluster.build_command("cluster restart --from replica-1").output().unwrap();
     assert!(output.status.success(), "{output:?}");
     assert_contains(String::from_utf8_lossy(&output.stderr), "Step 5 of 6: replica-3, replica-4");
     assert_eq!(list_start_counts(), [2; 7]);
-    load.stop_after_disconnects();
+    load.stop_without_errors();
     volume.assert_converged();
+}
+
+#[test]
+fn cluster_restart_asks_before_it_stops_a_copy_of_a_volume_with_few_replicas() {
+    let cluster = TestCluster::start();
+    let volumes = [1, 2].map(|count| {
+        cluster
+            .create_named_volume(&format!("db{count}"), &format!("--size 16M --replicas {count}"))
+    });
+    let loads = volumes.each_ref().map(TestVolume::start_load);
+    cluster.build_command("cluster restart").expect_failure("2 volumes with fewer than three");
+    cluster.run_command("cluster restart --yes --step-timeout 60s");
+    assert_eq!(REPLICAS.map(|node| count_starts(&cluster, node)), [2; 3]);
+    loads.into_iter().for_each(Load::stop_without_errors);
+    volumes.iter().for_each(TestVolume::assert_converged);
 }

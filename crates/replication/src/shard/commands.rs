@@ -87,6 +87,10 @@ impl ShardController {
             }
             Command::CancelCheck(check) => self.cancel_check(check),
             Command::QueryUsage(id) => self.jobs.start_broadcast(Broadcast::Usage(id)),
+            Command::Sync(id) => {
+                self.commanded_sync = Some((id, self.log.last_sequence()));
+                self.durability.require_sync(self.log.last_sequence());
+            }
             Command::Stop => {
                 self.is_stopping = true;
                 self.durability.require_sync(self.log.last_sequence());
@@ -100,6 +104,10 @@ impl ShardController {
         if self.unsynced_cut.take_if(|cut| *cut <= durable).is_some() {
             self.report_status(now);
             self.replicas.outbox.send_report(Report::IntentDurable);
+        }
+        if let Some((id, _)) = self.commanded_sync.take_if(|(_, through)| *through <= durable) {
+            self.report_status(now);
+            self.replicas.outbox.send_report(Report::Synced(id));
         }
         if self.is_stopping && !self.durability.has_pending_sync() {
             self.report_status(now);

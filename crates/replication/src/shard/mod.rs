@@ -149,6 +149,8 @@ pub struct ShardController {
     removal_barrier: Sequence,
     /// The catalog change of the current intent, until it is durable.
     unsynced_cut: Option<Sequence>,
+    /// The id of a [`crate::exchange::Command::Sync`], and the last mutation that it covers.
+    commanded_sync: Option<(u64, Sequence)>,
     is_stopping: bool,
     last_request_at: Option<Instant>,
     flush_recorded_at: Option<Instant>,
@@ -188,6 +190,7 @@ impl ShardController {
             unreleased_cut: None,
             removal_barrier: Sequence(0),
             unsynced_cut: None,
+            commanded_sync: None,
             is_stopping: false,
             last_request_at: None,
             flush_recorded_at: None,

@@ -21,7 +21,7 @@ impl ShardController {
         (self.jobs, self.target_throttle) = Default::default();
         self.requeue_merges(0..BLOCK_LIMIT);
         self.reads.requeue_all();
-        (self.unreleased_cut, self.unsynced_cut) = (None, None);
+        (self.unreleased_cut, self.unsynced_cut, self.commanded_sync) = (None, None, None);
         self.removal_barrier = Sequence(0);
         self.reported_status = Default::default();
         self.replay_end = Sequence(0);

@@ -15,6 +15,7 @@ mod late_removal;
 mod queries;
 mod selection;
 mod status;
+mod sync_request;
 mod takeover;
 mod unreached_members;
 mod verdict;
@@ -30,6 +31,7 @@ use pipevol_protocol::{
     SnapshotId, VerifyReport, VolumeEvent, VolumeEventKind, VolumeSpec,
 };
 pub use queries::VerifyError;
+pub use sync_request::SyncProgress;
 pub use writer::HostEvidence;
 
 use self::clone_guard::CloneGuard;
@@ -38,6 +40,7 @@ use self::context::VolumeContext;
 use self::erasure_guard::ErasureGuard;
 use self::intents::RunningIntent;
 use self::queries::{Aggregates, Verification};
+use self::sync_request::SyncRequest;
 use self::takeover::Takeover;
 use crate::exchange::{
     AttemptStep, Check, ClientPolicy, Command, Failure, Report, ShardCommand, ShardReport,
@@ -46,6 +49,8 @@ use crate::timing::{DEAD_TIMEOUT, MIN_REDIAL_INTERVAL};
 
 /// How long a stopping controller waits for its last sync and its last commit.
 const STOP_TIMEOUT: Duration = DEAD_TIMEOUT;
+/// The same in a handover, whose clients wait meanwhile, and whose writes are already synced.
+const HANDOVER_STOP_TIMEOUT: Duration = Duration::from_millis(50);
 
 #[derive(Debug)]
 pub enum VolumeAction {
@@ -72,7 +77,7 @@ pub enum VolumeAction {
 enum Phase {
     TakingOver(Box<Takeover>),
     Serving,
-    Stopping { deadline: Instant, report_count: u16 },
+    Stopping { deadline: Instant, report_count: u16, is_handover: bool },
     Stopped,
 }
 
@@ -88,6 +93,7 @@ pub struct VolumeController {
     /// See [`pipevol_protocol::ReplicaStatus::is_removable`].
     removable_replicas: Vec<DiskId>,
     intent: Option<RunningIntent>,
+    sync_request: SyncRequest,
     verifications: Aggregates<Verification>,
     usage_queries: Aggregates<BTreeMap<SnapshotId, u64>>,
     damage_event_times: BTreeMap<VolumeEventKind, Instant>,
@@ -122,6 +128,7 @@ impl VolumeController {
             erasure_guard: ErasureGuard::default(),
             clone_guard: CloneGuard::default(),
             intent: None,
+            sync_request: SyncRequest::default(),
             verifications: BTreeMap::new(),
             usage_queries: BTreeMap::new(),
             damage_event_times: BTreeMap::new(),
@@ -255,6 +262,7 @@ impl VolumeController {
                     self.context.broadcast_command(Command::ReleaseCut);
                 }
             }
+            (Report::Synced(id), ..) => self.sync_request.handle_synced_shard(id),
             (Report::IntentDurable, _, Some(intent)) => intent.durable_count += 1,
             (Report::Checked { check: Check::BeforeErasure(id), summary }, ..) => {
                 let lost_offsets = self.to_volume_offsets(shard, &summary.lost_blocks);
@@ -290,10 +298,20 @@ impl VolumeController {
 
     /// Syncs and records the watermarks, as far as that is quickly possible.
     pub fn stop(&mut self, now: Instant) {
+        self.begin_stop(now, false);
+    }
+
+    /// Commits nothing, because the successor runs on this node and gets [`Self::get_synced_record`].
+    pub fn stop_for_handover(&mut self, now: Instant) {
+        self.begin_stop(now, true);
+    }
+
+    fn begin_stop(&mut self, now: Instant, is_handover: bool) {
         match self.phase {
             Phase::Serving => {
                 self.context.broadcast_command(Command::Stop);
-                self.phase = Phase::Stopping { deadline: now + STOP_TIMEOUT, report_count: 0 };
+                let deadline = now + if is_handover { HANDOVER_STOP_TIMEOUT } else { STOP_TIMEOUT };
+                self.phase = Phase::Stopping { deadline, report_count: 0, is_handover };
             }
             Phase::Stopping { .. } => {}
             _ => self.finish_stop(),
@@ -328,14 +346,15 @@ impl VolumeController {
                     self.start_serving();
                 }
             }
-            Phase::Stopping { deadline, report_count } => {
-                self.advance_stop(now, deadline, report_count)
+            Phase::Stopping { deadline, report_count, is_handover } => {
+                self.advance_stop(now, deadline, report_count, is_handover)
             }
             Phase::Serving | Phase::Stopped => {}
         }
         match self.phase {
             Phase::Serving => {
                 self.start_queued_queries();
+                self.advance_sync(now);
                 self.advance_serving(now);
             }
             Phase::Stopped => return self.fail_queries("the controller has stopped"),
@@ -462,13 +481,22 @@ impl VolumeController {
         }
     }
 
-    fn advance_stop(&mut self, now: Instant, deadline: Instant, report_count: u16) {
+    fn advance_stop(
+        &mut self,
+        now: Instant,
+        deadline: Instant,
+        report_count: u16,
+        is_handover: bool,
+    ) {
         let is_synced = report_count == self.context.spec.shard_count;
         if is_synced {
-            self.record_clean_stop(now);
+            self.context.host.synced_epoch = Some(self.context.committer.membership.epoch);
+        }
+        if is_synced && !is_handover {
+            self.commit_clean_stop(now);
         }
         let committer = &self.context.committer;
-        let is_done = is_synced && (committer.is_idle() || committer.is_failing());
+        let is_done = is_synced && (is_handover || committer.is_idle() || committer.is_failing());
         if is_done || self.context.check_deadline(now, deadline) {
             self.finish_stop();
         }

@@ -84,11 +84,9 @@ impl VolumeController {
         is_synced.then(|| self.record_copy.clone())
     }
 
-    /// Records that every member has synced every write: on this node, which needs no manager, and in
-    /// the membership, for a successor on another node.
-    pub(super) fn record_clean_stop(&mut self, now: Instant) {
+    /// Records that every member has synced every write, for a successor on another node.
+    pub(super) fn commit_clean_stop(&mut self, now: Instant) {
         let membership = &self.context.committer.membership;
-        self.context.host.synced_epoch = Some(membership.epoch);
         let writer =
             membership.writer.map(|writer| Writer { state: WriterState::Synced, ..writer });
         if self.context.committer.is_idle()

@@ -1,5 +1,6 @@
 //! The socket between a client and its router, and the proofs that it is open.
 
+use std::collections::VecDeque;
 use std::time::Instant;
 
 use pipevol_supervision::pipeline::SocketState;
@@ -33,6 +34,27 @@ pub(super) struct ClientSocket {
     state: SocketState,
 }
 
+/// What the kernel keeps of a socket between two processes.
+pub(super) struct InheritedSocket {
+    socket: ClientSocket,
+    input: VecDeque<(Time, Message)>,
+}
+
+impl InheritedSocket {
+    /// Like the daemon, the successor gives the time of the adoption as its first proof, without a test.
+    pub fn adopt_socket(self, context: &mut Context, endpoint: Endpoint) -> ClientSocket {
+        let open_at = context.environment.read_clock(endpoint.node);
+        let state = SocketState { open_at, ..self.socket.state };
+        let socket = ClientSocket { endpoint, has_pending_probe: false, state, ..self.socket };
+        for (due_time, message) in self.input {
+            let delay = due_time.saturating_sub(context.environment.now);
+            let route = socket.get_route(REQUEST_CONNECTION);
+            context.environment.send_delayed_message(route, message, delay);
+        }
+        socket
+    }
+}
+
 impl ClientSocket {
     pub fn new(endpoint: Endpoint, open_at: Instant) -> Self {
         let (is_closed, has_input_ended, stalled_until, has_pending_probe) = Default::default();
@@ -43,6 +65,11 @@ impl ClientSocket {
             is_displaced: false,
         };
         Self { endpoint, is_closed, has_input_ended, stalled_until, has_pending_probe, state }
+    }
+
+    pub fn into_inherited(self, context: &mut Context) -> InheritedSocket {
+        let input = context.environment.take_messages(self.get_route(REQUEST_CONNECTION));
+        InheritedSocket { socket: self, input }
     }
 
     pub fn send_input(&self, context: &mut Context, message: Message) {

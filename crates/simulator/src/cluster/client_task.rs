@@ -16,7 +16,7 @@ use pipevol_supervision::pipeline::{
 };
 
 use super::Context;
-use super::client_socket::ClientSocket;
+use super::client_socket::{ClientSocket, InheritedSocket};
 use crate::checkers::{CheckResult, Invocation, completion};
 use crate::environment::{Time, Turn};
 use crate::message::{Endpoint, Machine, Message, NodeId, Route};
@@ -93,6 +93,40 @@ pub(super) struct ClientTask {
     operations: BTreeMap<OperationId, PendingOperation>,
 }
 
+/// A connection that a handover passes to the next process.
+pub(super) struct InheritedClient {
+    info: ClientInfo,
+    socket: InheritedSocket,
+    input: VecDeque<(OperationId, Operation)>,
+    operations: BTreeMap<OperationId, PendingOperation>,
+}
+
+impl InheritedClient {
+    pub fn disconnect(mut self, context: &mut Context) {
+        abandon_operations(&mut self.operations, context);
+        context.checkers.observe_closed_export(&self.info);
+    }
+
+    pub fn adopt_client(
+        mut self,
+        context: &mut Context,
+        owner: OwnerId,
+        spec: &VolumeSpec,
+    ) -> ClientTask {
+        tracing::debug!("successor adopts a connection");
+        let info = ClientInfo { owner, ..self.info };
+        let io_timeout = Duration::from_millis(spec.io_timeout_ms);
+        let task = ClientTask::open_connection(context, info, spec.shard_count, io_timeout);
+        let endpoint = task.socket.endpoint;
+        let invocations = self.operations.values_mut().flat_map(|pending| &mut pending.invocation);
+        invocations.for_each(|invocation| invocation.owner = owner);
+        let socket = self.socket.adopt_socket(context, endpoint);
+        let task = ClientTask { socket, input: self.input, operations: self.operations, ..task };
+        task.schedule_turn(context);
+        task
+    }
+}
+
 impl ClientTask {
     pub fn connect(
         context: &mut Context,
@@ -147,6 +181,7 @@ impl ClientTask {
             settings: ClientSettings { size_bytes, io_timeout, limiter: None },
             shard_count,
             counters: Default::default(),
+            is_paused: false,
             memory: ClientMemory::new(MemoryAccount::new(&share)),
         };
         Self {
@@ -163,6 +198,26 @@ impl ClientTask {
             pipeline: Pipeline::new(open_at, config, Default::default(), Waker::noop().clone()),
             operations: BTreeMap::new(),
         }
+    }
+
+    pub fn set_paused(&mut self, context: &mut Context, is_paused: bool) {
+        self.pipeline.set_paused(is_paused);
+        self.schedule_turn(context);
+    }
+
+    pub fn is_drained(&self) -> bool {
+        self.pipeline.is_drained()
+    }
+
+    fn schedule_turn(&self, context: &mut Context) {
+        let now = context.environment.read_clock(self.info.node);
+        context.environment.set_timer(self.socket.endpoint, Some(now));
+    }
+
+    pub fn into_inherited(self, context: &mut Context) -> InheritedClient {
+        assert!(self.pipeline.is_drained(), "a handover passes on a connection that has requests");
+        let Self { info, socket, input, operations, .. } = self;
+        InheritedClient { info, socket: socket.into_inherited(context), input, operations }
     }
 
     pub fn is_open(&self) -> bool {
@@ -189,7 +244,7 @@ impl ClientTask {
     /// Closes the client's end, and returns the abandoned requests. The router still receives them.
     pub fn close_client_end(&mut self, context: &mut Context) -> Vec<Request> {
         self.socket.close_client_end(context);
-        self.abandon_operations(context)
+        abandon_operations(&mut self.operations, context)
     }
 
     pub fn get_info(&self) -> ClientInfo {
@@ -218,7 +273,7 @@ impl ClientTask {
     /// Closes the export's end. The requests that the router has submitted still reach the shards.
     pub fn disconnect(mut self, context: &mut Context) {
         context.environment.discard_messages(|route| route.to == self.socket.endpoint);
-        self.abandon_operations(context);
+        abandon_operations(&mut self.operations, context);
         context.checkers.observe_closed_export(&self.info);
     }
 
@@ -294,12 +349,14 @@ impl ClientTask {
         }
         Ok(())
     }
+}
 
-    fn abandon_operations(&mut self, context: &mut Context) -> Vec<Request> {
-        let invocations =
-            self.operations.values_mut().filter_map(|pending| pending.invocation.take());
-        let abandoned =
-            invocations.inspect(|invocation| context.checkers.observe_disconnect(invocation));
-        abandoned.map(|invocation| invocation.request).collect()
-    }
+fn abandon_operations(
+    operations: &mut BTreeMap<OperationId, PendingOperation>,
+    context: &mut Context,
+) -> Vec<Request> {
+    let invocations = operations.values_mut().filter_map(|pending| pending.invocation.take());
+    let abandoned =
+        invocations.inspect(|invocation| context.checkers.observe_disconnect(invocation));
+    abandoned.map(|invocation| invocation.request).collect()
 }

@@ -8,6 +8,7 @@ use pipevol_manager::rules::{Records, contains_volumes, prepare_restored_records
 use pipevol_protocol::{BLOCK_SIZE, ShardKey};
 use pipevol_store::disk::{FileId, FileKind};
 use pipevol_store::memory_disk::MemoryDisk;
+use pipevol_supervision::HandoverStep;
 
 use super::controller_node::ControllerProcess;
 use super::{ClientInfo, Cluster, DiskFaults, DiskImage, RequestQueue, build_inspector};
@@ -116,9 +117,12 @@ impl Cluster {
 
     /// Opens another connection to the export of `client`.
     pub fn add_connection(&mut self, client: &ClientInfo) -> ClientInfo {
-        let (clients, context) = self.get_clients(client);
-        let task = clients[&client.id].connect_again(context);
-        clients.entry(task.get_info().id).or_insert(task).get_info()
+        let process = self.controllers.get_mut(&client.node).expect("the controller is running");
+        let volume = process.tasks.get_mut(&client.owner).expect("the volume is running");
+        let task = volume.clients[&client.id].connect_again(&mut self.context);
+        let info = task.get_info();
+        volume.add_client(&mut self.context, task);
+        info
     }
 
     /// The client closes its connection without waiting for the returned requests.
@@ -141,6 +145,18 @@ impl Cluster {
             self.start_node(node);
         }
         Ok(())
+    }
+
+    /// The controller node passes its clients to its next process, unless it cancels that.
+    pub fn begin_handover(&mut self, node: NodeId) {
+        tracing::trace!("fault: {node} begins a handover");
+        if let Some(process) = self.controllers.get_mut(&node) {
+            process.begin_handover(&mut self.context);
+        }
+    }
+
+    pub fn get_handover_step(&self, node: NodeId) -> Option<HandoverStep> {
+        self.controllers.get(&node)?.get_handover_step()
     }
 
     /// SIGKILL: the page cache survives, and the kernel closes the connections.

@@ -488,8 +488,13 @@ impl Cluster {
             }
         };
         if has_shut_down {
+            let process = self.controllers.get_mut(&node);
+            let inheritance = process.map(|process| std::mem::take(&mut process.inheritance));
             self.kill_node(node)?;
             self.start_node(node);
+            if let Some((process, inheritance)) = self.controllers.get_mut(&node).zip(inheritance) {
+                process.adopt_volumes(&mut self.context, inheritance);
+            }
         }
         Ok(())
     }

@@ -9,11 +9,11 @@ use pipevol_protocol::{
     VolumeEventKind, VolumeId,
 };
 use pipevol_replication::{ClientId, CopyBudget, HostEvidence};
-use pipevol_supervision::{DriverAction, VolumeDriver};
+use pipevol_supervision::{DriverAction, HandoverObstacle, HandoverStep, VolumeDriver};
 use rand::Rng;
 
 use super::Context;
-use super::client_task::ClientTask;
+use super::client_task::{ClientTask, InheritedClient};
 use super::shard_task::ShardTask;
 use crate::checkers::CheckResult;
 use crate::environment::Turn;
@@ -27,6 +27,19 @@ struct PendingCommit {
     deadline: Instant,
 }
 
+/// What a handover passes to the next process.
+pub(super) struct InheritedVolume {
+    pub assignment: VolumeAssignment,
+    export_ids: Vec<ExportId>,
+    clients: Vec<InheritedClient>,
+}
+
+impl InheritedVolume {
+    pub fn disconnect_clients(self, context: &mut Context) {
+        self.clients.into_iter().for_each(|client| client.disconnect(context));
+    }
+}
+
 pub(super) struct VolumeTask {
     pub volume: VolumeId,
     pub driver: VolumeDriver,
@@ -38,10 +51,12 @@ pub(super) struct VolumeTask {
     export_ids: Vec<ExportId>,
     pending_commit: Option<PendingCommit>,
     group_progress: Option<GroupProgress>,
+    is_paused: bool,
 }
 
 impl VolumeTask {
-    pub fn start(
+    /// The controller starts with the first [`Self::apply_assignment`].
+    pub fn new(
         context: &mut Context,
         node: NodeId,
         owner: OwnerId,
@@ -66,7 +81,7 @@ impl VolumeTask {
             boot_id: Some(*context.boot_ids.entry(node).or_default()),
             synced_epoch: context.synced_epochs.get(&(node, spec.id)).copied(),
         };
-        let mut task = Self {
+        Self {
             volume: spec.id,
             driver: VolumeDriver::new(owner, assignment.clone(), host),
             clients: BTreeMap::new(),
@@ -77,9 +92,58 @@ impl VolumeTask {
             export_ids: Vec::new(),
             pending_commit: None,
             group_progress: None,
-        };
-        task.apply_assignment(context, Some(assignment.clone()));
-        task
+            is_paused: false,
+        }
+    }
+
+    pub fn adopt_clients(&mut self, context: &mut Context, inherited: InheritedVolume) {
+        self.export_ids = inherited.export_ids;
+        for client in inherited.clients {
+            let client = client.adopt_client(context, self.owner, &inherited.assignment.spec);
+            self.clients.insert(client.get_info().id, client);
+        }
+    }
+
+    pub fn add_client(&mut self, context: &mut Context, mut client: ClientTask) {
+        if self.is_paused {
+            client.set_paused(context, true);
+        }
+        self.clients.insert(client.get_info().id, client);
+    }
+
+    pub fn find_handover_obstacle(&self) -> Option<HandoverObstacle> {
+        self.driver.find_handover_obstacle(!self.clients.is_empty())
+    }
+
+    /// Returns the connections at [`HandoverStep::Stop`].
+    pub fn set_handover_step(
+        &mut self,
+        context: &mut Context,
+        step: Option<HandoverStep>,
+    ) -> Option<InheritedVolume> {
+        let inherited = (step == Some(HandoverStep::Stop)).then(|| InheritedVolume {
+            assignment: self.driver.get_assignment().clone(),
+            export_ids: std::mem::take(&mut self.export_ids),
+            clients: (std::mem::take(&mut self.clients).into_values())
+                .map(|client| client.into_inherited(context))
+                .collect(),
+        });
+        self.driver.set_handover_step(context.environment.read_clock(self.node), step);
+        self.execute_actions(context);
+        self.report_drained_clients(context);
+        inherited
+    }
+
+    fn report_drained_clients(&mut self, context: &mut Context) {
+        if self.is_paused && self.clients.values().all(ClientTask::is_drained) {
+            self.driver.handle_drained_clients(context.environment.read_clock(self.node));
+            self.execute_actions(context);
+        }
+    }
+
+    fn set_paused(&mut self, context: &mut Context, is_paused: bool) {
+        self.is_paused = is_paused;
+        self.clients.values_mut().for_each(|client| client.set_paused(context, is_paused));
     }
 
     pub fn has_exited(&self) -> bool {
@@ -145,11 +209,12 @@ impl VolumeTask {
                 self.execute_actions(context);
             }
         }
+        self.report_drained_clients(context);
         Ok(())
     }
 
     fn open_exports(&mut self, context: &mut Context) {
-        let assignment = self.driver.get_assignment();
+        let assignment = self.driver.get_assignment().clone();
         let spec = &assignment.spec;
         self.clients.values_mut().for_each(|client| client.set_head_size(spec.size_bytes));
         for export in &assignment.exports {
@@ -157,7 +222,7 @@ impl VolumeTask {
                 self.export_ids.push(export.id);
                 for _ in 0..CLIENTS_PER_EXPORT {
                     let client = ClientTask::connect(context, self.node, self.owner, spec, export);
-                    self.clients.insert(client.get_info().id, client);
+                    self.add_client(context, client);
                 }
             }
         }
@@ -195,6 +260,8 @@ impl VolumeTask {
                     self.retain_exports(context, &self.driver.get_assignment().exports.clone())
                 }
                 DriverAction::OpenExports => self.open_exports(context),
+                DriverAction::PauseClients => self.set_paused(context, true),
+                DriverAction::ResumeClients => self.set_paused(context, false),
                 DriverAction::Command { shard, command } => {
                     self.send_to_shard(context, shard, Message::ShardCommand(command));
                 }

@@ -55,6 +55,8 @@ pub(crate) enum FaultKind {
     ManagerOutage,
     UnreliableCommits,
     ForcedTakeover,
+    /// A controller passes its clients to its next process. Any node may fail at any step.
+    Handover,
 }
 
 impl FaultKind {
@@ -70,7 +72,7 @@ impl FaultKind {
         Self::Freeze, Self::StaggeredPowerLoss, Self::ClusterRollback, Self::IndexDamage,
         Self::ClusterDamage, Self::RestoredMetadata, Self::UnmarkedMetadata, Self::EmptyMetadata,
         Self::ForkedHistory, Self::ClusterFullDisks, Self::PowerLossAfterEviction,
-        Self::DegradedLink, Self::StalledConnections,
+        Self::DegradedLink, Self::StalledConnections, Self::Handover,
     ];
 
     pub fn affects_one_replica(self) -> bool {

@@ -181,6 +181,10 @@ impl FaultInjector {
                 Vec::new()
             }
             FaultKind::ForcedTakeover => self.force_takeover(simulation).unwrap_or_default(),
+            FaultKind::Handover => {
+                self.begin_handover(cluster, node);
+                Vec::new()
+            }
             FaultKind::StaggeredPowerLoss => {
                 self.stagger_power_loss(cluster, replica);
                 Vec::new()
@@ -267,6 +271,21 @@ impl FaultInjector {
         }
         self.announce_end_of_faults(&mut simulation.cluster);
         Ok(())
+    }
+
+    fn begin_handover(&mut self, cluster: &mut Cluster, other_node: NodeId) {
+        let Some(client) = cluster.iter_clients().choose(&mut self.random) else { return };
+        cluster.begin_handover(client.node);
+        let time = cluster.get_time()
+            + self.random.sample_log_uniform(Duration::from_micros(100), Duration::from_millis(50));
+        let node = self.random.choose_value(&[client.node, NodeId::Manager, other_node]);
+        let repair = match self.random.random_range(0..6) {
+            0 => Repair::KillNode { node, start_at: time + self.sample_duration() },
+            1 if matches!(node, NodeId::Replica(_)) => Repair::CutPower(node),
+            2 => Repair::AbandonConnection { client, stall_ends_at: time },
+            _ => return,
+        };
+        self.repairs.push((time, repair));
     }
 
     fn inject_node_fault(

@@ -18,6 +18,7 @@ mod flushes;
 mod forgotten_evictions;
 mod forgotten_joins;
 mod full_disks;
+mod handover;
 mod intermittent_faults;
 mod kept_replicas;
 mod late_evictions;

@@ -90,6 +90,8 @@ pub struct PipelineConfig {
     pub shard_count: u16,
     pub counters: SharedCounters,
     pub memory: ClientMemory,
+    /// See [`Pipeline::set_paused`].
+    pub is_paused: bool,
 }
 
 /// `C` is what the frontend needs to reply to a request.
@@ -108,7 +110,6 @@ pub struct Pipeline<C, O> {
     limiter: Option<ClientLimiter>,
     deferred: Option<DeferredRequest<C>>,
     is_urgent: bool,
-    is_paused: bool,
     /// The latest proof that the connection is open, and when the next one is overdue.
     open_at: Instant,
     proof_deadline: Option<Instant>,
@@ -152,7 +153,6 @@ impl<C, O: PipelineOutput> Pipeline<C, O> {
             limiter: None,
             deferred: None,
             is_urgent: false,
-            is_paused: false,
             open_at: config.open_at,
             proof_deadline: None,
             breaker: CircuitBreaker::default(),
@@ -185,12 +185,12 @@ impl<C, O: PipelineOutput> Pipeline<C, O> {
 
     /// A paused pipeline admits no request, and the volume's limits do not delay the one that it has taken.
     pub fn set_paused(&mut self, is_paused: bool) {
-        self.is_paused = is_paused;
+        self.config.is_paused = is_paused;
     }
 
     /// Whether the pipeline is paused, and has answered every request.
     pub fn is_drained(&self) -> bool {
-        self.is_paused && self.is_empty()
+        self.config.is_paused && self.is_empty()
     }
 
     fn apply_settings(&mut self) {
@@ -214,7 +214,7 @@ impl<C, O: PipelineOutput> Pipeline<C, O> {
             && self.config.memory.has_capacity(self.reserved_bytes + unsent_bytes as u64)
             && self.deferred.is_none()
             && self.close_deadline.is_none()
-            && !self.is_paused
+            && !self.config.is_paused
     }
 
     pub fn get_memory(&mut self) -> &mut ClientMemory {
@@ -314,7 +314,7 @@ impl<C, O: PipelineOutput> Pipeline<C, O> {
             return self.rejected.push(context);
         }
         let admission = self.limiter.as_mut().map_or(Admission::Granted, |limiter| {
-            let is_urgent = self.is_urgent || self.is_paused;
+            let is_urgent = self.is_urgent || self.config.is_paused;
             limiter.admit_request(now, context.1.get_payload_bytes(), is_urgent)
         });
         match admission {
@@ -366,7 +366,7 @@ impl<C, O: PipelineOutput> Pipeline<C, O> {
         now: Instant,
         mut complete_request: impl FnMut(C, OperationResult),
     ) {
-        let was_blocked = !self.has_capacity(0) && !self.is_paused;
+        let was_blocked = !self.has_capacity(0) && !self.config.is_paused;
         let mut counters = self.config.counters.lock();
         let mut finish_request = |(reply_context, summary): (C, RequestSummary),
                                   result: OperationResult| {
