@@ -31,6 +31,8 @@ class Topology:
     disk_size_mib: int | None = None
     # Enables the journal on tmpfs too.
     needs_journal: bool = False
+    # The further connections of each link, at any load. The previous release has none.
+    channel_count: int = 0
     # The executable with which the nodes start, until FaultCluster.upgrade_nodes.
     old_binary: Path | None = None
     # Config keys by role or node.
@@ -145,6 +147,7 @@ class FaultCluster(TemporaryCluster):
         """Takes effect at each node's next start."""
         report_progress(f"upgrade {' '.join(names)}")
         self.old_nodes -= set(names)
+        self._configure_channels()
 
     def get_node_binary(self, name):
         return self.topology.old_binary if name in self.old_nodes else self._new_binary
@@ -296,6 +299,12 @@ class FaultCluster(TemporaryCluster):
             urls = [f"{scheme}://{addresses[name]}" for name in self.managers]
             settings |= {f"{role}.cluster.managers": urls for role in ("controller", "replica")}
         self.apply_settings(settings | self.topology.settings)
+        self._configure_channels()
+
+    def _configure_channels(self):
+        if count := self.topology.channel_count:
+            names = set(self.controllers) - self.old_nodes
+            self.apply_settings({f"{name}.min_channel_count": count for name in names})
 
     def _change_node_boot_id(self, name):
         """Returns the path of the file that holds it."""

@@ -62,7 +62,11 @@ class Context(contextlib.ExitStack):
         self._output_directory = output_directory
 
     def start_cluster(self, **topology_fields):
-        topology = Topology(**{"uses_tls": self.draw_boolean(0.2)} | topology_fields)
+        defaults = {
+            "uses_tls": self.draw_boolean(0.2),
+            "channel_count": self.generator.choice((0, 0, 0, 1, 3)),
+        }
+        topology = Topology(**defaults | topology_fields)
         report_progress(str(topology))
         cluster = FaultCluster(self._options, topology, self._output_directory)
         self.cluster = self.enter_context(cluster)

@@ -4,6 +4,7 @@ import collections
 import contextlib
 import dataclasses
 import json
+import os
 import pickle
 import sys
 import time
@@ -73,6 +74,8 @@ def main():
     exit_on_stop_signals()
     # The proxies share the interpreter with the workload, and must not wait 5 ms for each turn.
     sys.setswitchinterval(0.001)
+    # The nodes inherit it. Some mechanisms are logged only at this level.
+    os.environ.setdefault("PIPEVOL_LOG_LEVEL", "debug")
     output_directory = Path(sys.argv[1])
     job = pickle.loads((output_directory / JOB_FILE).read_bytes())
     result = run_episode(*job, output_directory)

@@ -5,6 +5,9 @@ import collections
 from .cluster import FaultCluster
 
 LOG_TEXTS = {
+    "channel": "a channel has joined",
+    "subtasks of a link": "a link starts to offload",
+    "paused rebuild": "rebuild is paused for a more urgent one",
     "eviction": "was evicted because",
     "eviction of a stopping node": "evicted because its node is stopping",
 }

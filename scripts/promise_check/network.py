@@ -29,8 +29,11 @@ class Listener:
         self.port = self._socket.getsockname()[1]
         start_thread(self._accept_connections)
 
-    def reset_connections(self):
-        for stream in list(self._streams):
+    def list_streams(self):
+        return list(self._streams)
+
+    def reset_connections(self, streams=None):
+        for stream in self.list_streams() if streams is None else streams:
             with contextlib.suppress(OSError):
                 stream.shutdown(socket.SHUT_RDWR)
 
@@ -77,6 +80,8 @@ class Network:
         self._get_node_pids = get_node_pids
         self._listeners = {}
         self._blocked_routes = set()
+        # Each is a client's socket, and whether its replies or its requests are held.
+        self._blocked_streams = set()
         self._condition = threading.Condition()
 
     def add_proxy(self, node, port):
@@ -96,11 +101,29 @@ class Network:
             if self._blocked_routes:
                 report_progress("heal the partitions")
             self._blocked_routes.clear()
+            self._blocked_streams.clear()
             self._condition.notify_all()
 
     def reset_connections(self, node):
         report_progress(f"reset the connections to {node}")
         self._listeners[node].reset_connections()
+
+    def reset_one_connection(self, node, generator):
+        report_progress(f"reset one connection to {node}")
+        self._listeners[node].reset_connections(self._select_stream(node, generator))
+
+    def hold_one_connection(self, node, generator):
+        """Holds one direction until the partitions heal. The other connections overtake it."""
+        is_reply = generator.random() < 0.5
+        report_progress(f"hold one connection to {node}, is_reply={is_reply}")
+        with self._condition:
+            streams = self._select_stream(node, generator)
+            self._blocked_streams.update((stream, is_reply) for stream in streams)
+
+    def _select_stream(self, node, generator):
+        """Returns a list, which is empty if the node has no connection."""
+        streams = self._listeners[node].list_streams()
+        return generator.sample(streams, min(1, len(streams)))
 
     def close(self):
         for listener in self._listeners.values():
@@ -111,6 +134,9 @@ class Network:
         get_peer = functools.cache(lambda: self._find_socket_owner(*ports))
 
         def wait_for_route(is_reply):
+            if self._blocked_streams:
+                with self._condition:
+                    self._condition.wait_for(lambda: (client, is_reply) not in self._blocked_streams)
             if self._blocked_routes:
                 route = (node, get_peer()) if is_reply else (get_peer(), node)
                 with self._condition:

@@ -43,6 +43,8 @@ class RecordedVolume:
         self.protocol_violations = []
         # Those that are running.
         self.workloads = []
+        # The recorded clients stay below it. Another client may use the rest of the volume.
+        self.max_sector_count = math.inf
         self._cluster = cluster
         self._generator = generator
         self._attach_arguments = ()
@@ -122,14 +124,13 @@ class RecordedVolume:
         self.wait_for_recovery(lambda: len(operations) >= expected_count, "accepts requests")
 
     def open_connection(self, uri, is_structured=False):
-        operations = self.histories[-1].operations
-        return NbdConnection(uri, operations, self._get_reply_timeout_s, is_structured)
+        return self._connect(uri, self.histories[-1].operations, is_structured)
 
     def wait_for_connection(self, unrecorded_uri=None):
         def try_connection():
             with contextlib.suppress(OSError):
                 if unrecorded_uri:
-                    return NbdConnection(unrecorded_uri, [], self._get_reply_timeout_s)
+                    return self._connect(unrecorded_uri, [])
                 return self.open_connection(self.uris[-1])
 
         return self.wait_for_recovery(try_connection, "accepts a connection")
@@ -229,7 +230,7 @@ class RecordedVolume:
         def get_export_state():
             reads = [Operation(Kind.READ, get_block_sectors(index)) for index in range(32)]
             with contextlib.suppress(OSError):
-                with NbdConnection(self.uris[-1], [], self._get_reply_timeout_s) as connection:
+                with self._connect(self.uris[-1], []) as connection:
                     # One damaged index page can cover all the others.
                     last_block_index = connection.sector_count // SECTORS_PER_BLOCK - 1
                     reads.append(Operation(Kind.READ, get_block_sectors(last_block_index)))
@@ -364,6 +365,11 @@ class RecordedVolume:
         for history in self.histories:
             yield from history_checker.find_data_violations(history)
             yield from history_checker.find_reply_violations(history.operations, self._exemptions)
+
+    def _connect(self, uri, operations, is_structured=False):
+        connection = NbdConnection(uri, operations, self._get_reply_timeout_s, is_structured)
+        connection.sector_count = min(connection.sector_count, self.max_sector_count)
+        return connection
 
     def _get_reply_timeout_s(self):
         return self._io_timeout_s + REPLY_MARGIN_S

@@ -3,6 +3,7 @@
 from ..episode import EPISODES
 from . import (
     backups,
+    channels,
     clients,
     damage,
     disk_loss,
@@ -24,6 +25,7 @@ from . import (
 __all__ = [
     "EPISODES",
     "backups",
+    "channels",
     "clients",
     "damage",
     "disk_loss",
