@@ -215,6 +215,19 @@ tests:
         exp_samples:
           - {labels: '{alertname="PipevolReplicaSlow", node="slow"}', value: 1}
 
+  - name: a slow disk fires once, whichever manager leads
+    interval: 1m
+    input_series:
+      - *leader
+      - {series: 'pipevol_slow_volumes{node="r1", path="/data", instance="a"}', values: 45x3 stale}
+      - {series: 'pipevol_slow_volumes{node="r1", path="/data", instance="b"}', values: _x3 45x3 stale}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 4m
+        exp_samples:
+          - {labels: '{alertname="PipevolNodeSlow", node="r1", path="/data"}', value: 1}
+      - {expr: *firing, eval_time: 9m, exp_samples: []}
+
   - name: volumes with 98% and 99.5% of their writes under 2 ms, and one that is nearly idle
     interval: 1m
     input_series:

@@ -107,6 +107,14 @@ groups:
           summary: "Blocks on {{ $labels.node }} failed their checksums."
           runbook_url: file:///usr/share/doc/pipevol/docs/runbook.md#corrupt-or-lost-data
 
+      - alert: PipevolNodeSlow
+        expr: max by (node, path) (pipevol_slow_volumes)
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "Node {{ $labels.node }} or one of its disks is slow, which affects {{ $value }} volumes. `pipevol status` says why."
+          runbook_url: file:///usr/share/doc/pipevol/docs/runbook.md#slow-replica
+
       - alert: PipevolReplicaSlow
         expr: |
           sum by (node) (rate(pipevol_replica_request_duration_seconds_bucket{operation="write", le="0.01"}[5m]))

@@ -32,8 +32,10 @@ class Deployment:
             self.start_node(name)
 
     def run_command(self, *arguments):
-        config_path = self.manager_directory / "client.toml"
-        return run_command([self._binary, "--config", config_path, *arguments]).strip()
+        return run_command(self._build_command(arguments)).strip()
+
+    def start_command(self, *arguments):
+        return BackgroundCommand(self._build_command(arguments))
 
     def read_config(self, name):
         return tomllib.loads(self._get_config_path(name).read_text())
@@ -44,6 +46,9 @@ class Deployment:
 
     def stop_node(self, name):
         self._daemons[name].stop()
+
+    def _build_command(self, arguments):
+        return [self._binary, "--config", self.manager_directory / "client.toml", *arguments]
 
     def _get_config_path(self, name):
         return self.directory / name / f"{get_role(name)}.toml"

@@ -12,7 +12,7 @@ VOLUME_SIZE = "4M"
 def run_scenario(deployment, prometheus):
     prometheus.wait_for_result(f"sum(pipevol_node_up) == {len(NODE_NAMES)}")
     deployment.run_command("volume", "create", "db", "--size", VOLUME_SIZE, "--shards", 1)
-    for run_step in (apply_load, corrupt_blocks, replace_disk, stop_replicas):
+    for run_step in (apply_load, corrupt_blocks, replace_disk, slow_down_disk, stop_replicas):
         report_progress(run_step.__name__)
         run_step(deployment, prometheus)
 
@@ -22,7 +22,7 @@ def apply_load(deployment, prometheus):
     load = "--workload mixed --rate 500 --flush-rate 20 --warmup 0s --duration 3s"
     deployment.run_command("bench", uri, "--yes", *load.split())
     # These alerts depend on the speed and the free space of this machine.
-    alerts = 'ALERTS{alertname!~"Pipevol(WriteLatencyHigh|ReplicaSlow|DiskSpaceLow|DiskFull)"}'
+    alerts = 'ALERTS{alertname!~"Pipevol(WriteLatencyHigh|.*Slow|DiskSpaceLow|DiskFull)"}'
     prometheus.wait_for_result(f"absent({alerts})")
 
 
@@ -51,6 +51,16 @@ def replace_disk(deployment, prometheus):
     for name in REPLICA_NAMES[1:]:
         deployment.run_command("fault", "clear", name)
     prometheus.wait_for_result('absent(ALERTS{alertname=~"Pipevol(NodeDown|Volume.*)"})')
+
+
+def slow_down_disk(deployment, prometheus):
+    uri = deployment.run_command("volume", "attach", "db")
+    deployment.run_command("fault", "set", "replica-2", "--latency", "2s")
+    load = "--workload mixed --rate 500 --flush-rate 20 --warmup 0s --duration 10m"
+    with deployment.start_command("bench", uri, "--yes", *load.split()):
+        wait_for_alert(prometheus, "PipevolNodeSlow", node="replica-2")
+    deployment.run_command("fault", "clear", "replica-2")
+    prometheus.wait_for_result('absent(ALERTS{alertname=~"PipevolVolume.*"})')
 
 
 def stop_replicas(deployment, prometheus):

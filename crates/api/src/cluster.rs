@@ -218,6 +218,22 @@ pub struct ClusterStatus {
     pub available_bytes: u64,
     /// The sum of the sizes of all placed replicas.
     pub provisioned_bytes: u64,
+    #[serde(default)]
+    pub slow: Vec<SlowResource>,
+}
+
+/// A disk, replica node or controller node that the controllers' reports show to be slow.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct SlowResource {
+    pub node: String,
+    /// The path of the disk. Absent if the whole node is slow.
+    pub disk: Option<PathBuf>,
+    /// What the reports show, and what follows from it.
+    pub reason: String,
+    /// Unix time in milliseconds.
+    pub since: u64,
+    /// The most volumes that have used it since then.
+    pub volume_count: usize,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -257,6 +273,10 @@ pub enum EventKind {
     BackupJobFailed,
     /// A run of a schedule has failed for a volume, or was missed.
     ScheduleRunFailed,
+    /// A node or one of its disks is marked as slow.
+    NodeSlow,
+    /// That mark has ended.
+    NodeRecovered,
     #[serde(untagged)]
     Volume(VolumeEventKind),
 }
@@ -280,6 +300,8 @@ impl EventKind {
             Self::BackupJobCompleted,
             Self::BackupJobFailed,
             Self::ScheduleRunFailed,
+            Self::NodeSlow,
+            Self::NodeRecovered,
         ];
         kinds.into_iter().chain(VolumeEventKind::ALL.iter().copied().map(Self::Volume))
     }

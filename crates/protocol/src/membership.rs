@@ -244,6 +244,9 @@ pub struct CommitRequest {
     /// The highest level that the controller supports.
     #[serde(default)]
     pub feature_level: crate::FeatureLevel,
+    /// The commit removes a member that still answers. The manager may refuse that.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_slow_eviction: bool,
 }
 
 impl CommitRequest {

@@ -98,7 +98,25 @@ pub struct ReplicaStatus {
     /// its disk is unusable. That permits no deletion.
     #[serde(default)]
     pub is_removable: bool,
+    /// Present while the controller judges the replica slow, whether or not it has evicted it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub slowness: Option<Slowness>,
     pub statistics: ReplicaStatistics,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Slowness {
+    pub cause: SlownessCause,
+    /// How long requests waited for the replica after the others had answered.
+    pub excess_latency_us: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum SlownessCause {
+    /// Requests that need no disk I/O are late too.
+    Link,
+    Disk,
 }
 
 /// Counters start at zero when the controller starts.

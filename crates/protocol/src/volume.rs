@@ -96,6 +96,10 @@ pub struct ReplicaSpec {
     /// With [`ReplicaDirective::RebuildDeferred`]: a running copy stops, for that of a volume with fewer copies.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_rebuild_paused: bool,
+    /// The replica is not evicted as slow, and joins although it is slow. Either no disk can replace it, or
+    /// too many nodes have been evicted as slow.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub accepts_slowness: bool,
     /// It has no rack if the volume's failure domain is the host.
     #[serde(default)]
     pub domains: DomainHashes,

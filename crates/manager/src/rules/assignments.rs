@@ -78,6 +78,8 @@ fn build_spec(
             node: node.name.clone(),
             address: node.registration.address,
             directive,
+            accepts_slowness: cluster.slowness.is_eviction_refused(record.id, disk)
+                || repair::lacks_replacement(cluster, record.id, disk),
             is_rebuild_paused: cluster.repair.is_rebuild_paused(record.id, disk),
             domains: cluster.placement.get_domains(disk, record.failure_domain),
         }

@@ -11,6 +11,7 @@ use super::nodes::{Disks, Node, Nodes};
 use super::placement::Placement;
 use super::recovery::Recovery;
 use super::repair::Repair;
+use super::slowness::Slowness;
 use super::term::{ManagerOptions, Term};
 use super::tombstones::Tombstones;
 use super::volumes::Volumes;
@@ -29,6 +30,7 @@ pub struct Cluster {
     pub volumes: Volumes,
     pub placement: Placement,
     pub repair: Repair,
+    pub slowness: Slowness,
     pub tombstones: Tombstones,
     pub recovery: Recovery,
     pub feature_gate: FeatureGate,
@@ -46,6 +48,7 @@ impl Cluster {
             volumes: Volumes::default(),
             placement: Placement::default(),
             repair: Repair::new(now),
+            slowness: Slowness::default(),
             tombstones: Tombstones::default(),
             recovery: Recovery::default(),
             feature_gate: FeatureGate::default(),

@@ -86,6 +86,7 @@ pub fn get_status(cluster: &Cluster) -> ClusterStatus {
         feature_level: cluster.feature_gate.get_level(),
         feature_level_obstacle: find_level_obstacle(cluster),
         recovering_volume_count: cluster.recovery.count_volumes(),
+        slow: super::slowness::list_slow_resources(cluster),
         ..ClusterStatus::default()
     };
     for node in cluster.nodes.values().filter(|node| !node.record.is_removed()) {

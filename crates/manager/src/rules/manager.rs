@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 use pipevol_api::{
     ApiError, Assignments, AssignmentsVersion, ClusterStatus, DiffPage, DiffQuery, DrainProgress,
     Event, EventKind, EventQuery, Heartbeat, JoinRequest, JoinScope, NodeIdentity, NodeInfo,
-    PageQuery, RecoveryPlan, Registration, ReplicaDeletion, SnapshotInfo, StageInfo, StopCheck,
-    StopQuery, VolumeInfo, VolumeStatistics,
+    PageQuery, RecoveryPlan, Registration, ReplicaDeletion, SlowResource, SnapshotInfo, StageInfo,
+    StopCheck, StopQuery, VolumeInfo, VolumeStatistics,
 };
 use pipevol_protocol::{CommitOutcome, CommitRequest, VerifyReport};
 
@@ -25,8 +25,8 @@ use super::snapshot_groups::SnapshotGroups;
 use super::term::{ManagerOptions, SWEEP_INTERVAL};
 use super::write_queue::WriteBatch;
 use super::{
-    assignments, command_results, event_log, feature_gate, placement, recovery, repair, stages,
-    stop_check, tombstones, volumes, warm_up,
+    assignments, command_results, event_log, feature_gate, placement, recovery, repair, slowness,
+    stages, stop_check, tombstones, volumes, warm_up,
 };
 
 /// The state of the cluster during one term of leadership.
@@ -138,6 +138,7 @@ impl Manager {
         nodes::expire_maintenance_periods(&mut self.cluster, now);
         repair::check_progress(&mut self.cluster, now);
         if !self.cluster.warm_up.is_active() {
+            slowness::update_marks(&mut self.cluster, now);
             nodes::mark_unconfigured_disks_lost(&mut self.cluster, now);
             repair::sweep_tombstones(&mut self.cluster, now);
             repair::relieve_filling_disks(&mut self.cluster, now);
@@ -229,6 +230,10 @@ impl Manager {
 
     pub fn get_status(&self) -> ClusterStatus {
         descriptions::get_status(&self.cluster)
+    }
+
+    pub fn list_slow_resources(&self) -> Vec<SlowResource> {
+        slowness::list_slow_resources(&self.cluster)
     }
 
     pub fn get_disk_drain_progress(

@@ -8,7 +8,8 @@
 //! | `nodes` | Nodes, credentials, sessions and disks |
 //! | `volumes` | Volume records, memberships, exports and snapshots |
 //! | `placement` | The order of disks and controller nodes by load |
-//! | `repair` | The repair queue, rebuild admissions and space reservations |
+//! | `repair` | The repair queue, rebuild admissions, grace periods and space reservations |
+//! | `slowness` | The marks of slow disks and nodes, and the limit on slow evictions |
 //! | `tombstones` | The orders to delete stores |
 //! | `recovery` | The nodes' evidence, and the volumes in recovery mode |
 //! | `feature_gate` | The feature level, which holds back what an older node would drop or misread |
@@ -33,6 +34,7 @@ mod records;
 mod recovery;
 mod repair;
 mod schedules;
+mod slowness;
 mod snapshot_groups;
 mod stages;
 mod stop_check;

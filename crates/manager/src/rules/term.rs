@@ -65,7 +65,11 @@ impl Term {
     }
 
     pub fn get_unix_time_ms(&self, now: Instant) -> u64 {
-        self.wall_clock.1 + now.duration_since(self.wall_clock.0).as_millis() as u64
+        let (instant, unix_time_ms) = self.wall_clock;
+        let [later_ms, earlier_ms] =
+            [now.saturating_duration_since(instant), instant.saturating_duration_since(now)]
+                .map(|time| time.as_millis() as u64);
+        (unix_time_ms + later_ms).saturating_sub(earlier_ms)
     }
 
     pub fn get_node_timeout(&self) -> Duration {

@@ -5,8 +5,8 @@ use std::fmt;
 use axum::http::header;
 use axum::response::IntoResponse;
 use pipevol_api::{
-    ApiError, ErrorCode, EventKind, NodeInfo, NodeState, OperationCounters, PageQuery, StageInfo,
-    VolumeInfo, VolumeStatistics, get_variant_name,
+    ApiError, ErrorCode, EventKind, NodeInfo, NodeState, OperationCounters, PageQuery,
+    SlowResource, StageInfo, VolumeInfo, VolumeStatistics, get_variant_name,
 };
 use pipevol_protocol::{LatencyHistogram, ReplicaState};
 use prometheus_client::collector::Collector;
@@ -33,6 +33,7 @@ struct ClusterMetrics {
     event_counts: Vec<(EventKind, u64)>,
     event_times: Vec<(EventKind, u64)>,
     recovering_volume_count: Option<usize>,
+    slow_resources: Vec<SlowResource>,
     nodes: Vec<NodeInfo>,
     volumes: Vec<VolumeInfo>,
     statistics: Vec<VolumeStatistics>,
@@ -51,6 +52,7 @@ pub async fn get_metrics(
             recovering_volume_count: Some(
                 term.call_rules(|rules, _| Ok(rules.count_recovering_volumes())).await?,
             ),
+            slow_resources: term.call_rules(|rules, _| Ok(rules.list_slow_resources())).await?,
             nodes: list_all(&term, |rules, _, query| rules.list_nodes(query)).await?,
             volumes: list_all(&term, |rules, _, query| rules.list_volumes(query)).await?,
             statistics: list_all(&term, Manager::list_volume_statistics).await?,
@@ -90,6 +92,7 @@ impl Collector for ClusterMetrics {
         self.encode_manager(&mut encoder)?;
         self.encode_nodes(&mut encoder)?;
         self.encode_disks(&mut encoder)?;
+        self.encode_slow_resources(&mut encoder)?;
         self.encode_volumes(&mut encoder)?;
         self.encode_replicas(&mut encoder)?;
         self.encode_stages(&mut encoder)?;
@@ -146,6 +149,12 @@ mod tables {
             |disk| disk.provisioned_bytes),
         ("disk_orphans", "Stores that the metadata does not account for", Gauge,
             |disk| disk.orphans.len() as u64),
+    ];
+    pub const SLOW: &[Metric<SlowResource>] = &[
+        ("slow_volumes", "Volumes that a slow node or disk has affected", Gauge,
+            |slow| slow.volume_count as u64),
+        ("slow_since_timestamp_seconds", "When the node or disk became slow", Gauge,
+            |slow| slow.since / 1000),
     ];
     pub const VOLUME_STATE: &[Metric<VolumeInfo>] = &[
         ("volume_state", "1, with the state and controller node as labels", Gauge, |_| 1),
@@ -236,6 +245,15 @@ impl ClusterMetrics {
                 })
             });
         encode_table(encoder, tables::DISK, disks)
+    }
+
+    /// The path is empty for a whole node.
+    fn encode_slow_resources(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {
+        let rows = self.slow_resources.iter().map(|slow| {
+            let path = slow.disk.as_ref().map(|path| path.display().to_string());
+            (vec![("node", slow.node.clone()), ("path", path.unwrap_or_default())], slow)
+        });
+        encode_table(encoder, tables::SLOW, rows)
     }
 
     fn encode_volumes(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {

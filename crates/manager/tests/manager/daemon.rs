@@ -168,6 +168,7 @@ impl Deployment {
 
 fn build_volume_report() -> VolumeReport {
     let replica = ReplicaStatus {
+        slowness: None,
         disk: DiskId(1),
         state: ReplicaState::Healthy,
         rebuild_percent: None,
@@ -206,6 +207,7 @@ async fn commit_revision(controller: &NodeAgent, volume: VolumeId, revision: u64
 
     let stamp = RecordStamp { revision: Revision(revision - 1), ..membership.get_stamp() };
     let request = CommitRequest {
+        is_slow_eviction: false,
         volume,
         spec_version: u64::MAX,
         expected: stamp,
@@ -268,6 +270,7 @@ async fn three_managers_keep_commits_across_manager_and_etcd_failures() {
     // Without a quorum not even a refusal is definite, since another manager may be leading.
     etcd.kill_member(1);
     let request = CommitRequest {
+        is_slow_eviction: false,
         spec_version: u64::MAX,
         volume: VolumeId(0),
         expected: Default::default(),
@@ -333,6 +336,7 @@ async fn backup_migrates_the_embedded_store_to_etcd() {
     assert_eq!(admin.get_status().await.unwrap().recovering_volume_count, 1);
     assert_eq!(admin.recover_metadata(&Default::default()).await.unwrap().volumes, []);
     let request = CommitRequest {
+        is_slow_eviction: false,
         volume,
         spec_version: u64::MAX,
         expected: Default::default(),
@@ -543,6 +547,7 @@ async fn commit_grants_only_the_stored_epoch_of_an_assigned_volume() {
             revision: Revision(revision - 1),
         };
         let request = CommitRequest {
+            is_slow_eviction: false,
             volume,
             spec_version: u64::MAX,
             expected,

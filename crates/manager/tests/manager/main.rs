@@ -27,6 +27,7 @@ mod repeated_requests;
 mod replaced_controllers;
 mod scale;
 mod schedules;
+mod slow_nodes;
 mod stop_check;
 mod unlisted_controllers;
 mod versions;

@@ -502,6 +502,7 @@ fn new_leader_assigns_nothing_and_grants_no_epoch_until_the_nodes_have_reported(
     membership.begin_epoch(membership.epoch.successor(9), OwnerId(9));
     membership.revision = membership.revision.successor();
     let takeover = CommitRequest {
+        is_slow_eviction: false,
         volume: spec.id,
         expected,
         membership,

@@ -256,6 +256,7 @@ fn empty_metadata_leaves_the_outcome_of_a_commit_unknown() {
         membership,
         spec_version: spec.description.version,
         feature_level: FeatureLevel::LATEST,
+        is_slow_eviction: false,
     };
     let result = fleet.manager.handle_commit(fleet.now, &node.identity, request);
     assert_refused(result, Pending, "waiting for the nodes' reports");

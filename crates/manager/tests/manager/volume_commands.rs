@@ -32,6 +32,7 @@ pub fn build_commit(fleet: &Fleet, change: impl FnOnce(&mut Membership)) -> Comm
     membership.revision = membership.revision.successor();
     change(&mut membership);
     CommitRequest {
+        is_slow_eviction: false,
         volume: volume.spec.id,
         expected: volume.membership.get_stamp(),
         membership,

@@ -3,7 +3,8 @@
 use anyhow::Result;
 use pipevol::units::format_size;
 use pipevol_api::{
-    Client, ClusterStatus, NodeCounts, NodeInfo, NodeState, VolumeCounts, get_variant_name,
+    Client, ClusterStatus, NodeCounts, NodeInfo, NodeState, SlowResource, VolumeCounts,
+    get_variant_name,
 };
 use pipevol_protocol::VolumeState;
 
@@ -56,6 +57,7 @@ async fn list_problems(client: &Client, status: &ClusterStatus) -> Result<Vec<[S
         let subject = format!("disk {} {}", disk.node, disk.path.display());
         Some([subject, get_variant_name(&disk.state), disk.reason.clone()?])
     }));
+    problems.extend(status.slow.iter().map(describe_slow_resource));
     if status.volumes.degraded + status.volumes.unavailable > 0 {
         let mut volumes = client.list_volumes().await?;
         volumes.retain(|volume| volume.state != VolumeState::Healthy);
@@ -69,6 +71,16 @@ async fn list_problems(client: &Client, status: &ClusterStatus) -> Result<Vec<[S
     let obstacle = status.feature_level_obstacle.clone();
     problems.extend(obstacle.map(|reason| ["feature level".into(), "outdated".into(), reason]));
     Ok(problems)
+}
+
+fn describe_slow_resource(slow: &SlowResource) -> [String; 3] {
+    let SlowResource { node, disk, reason, since, volume_count } = slow;
+    let subject = match disk {
+        Some(path) => format!("disk {node} {}", path.display()),
+        None => format!("node {node}"),
+    };
+    let (time, volumes) = (format_time(*since), format_count(*volume_count, "volume"));
+    [subject, "slow".into(), format!("since {time}, for {volumes}: {reason}")]
 }
 
 fn find_node_problem(node: &NodeInfo) -> Option<[String; 3]> {

@@ -98,6 +98,13 @@ impl Committer {
         });
     }
 
+    /// Sets [`CommitRequest::is_slow_eviction`] in the proposal that was just made.
+    pub fn mark_slow_eviction(&mut self) {
+        if let Some(proposal) = &mut self.proposal {
+            proposal.request.is_slow_eviction = true;
+        }
+    }
+
     /// The member that the request removes, if it is due to be sent again.
     pub fn find_repeated_removal(&self, now: Instant) -> Option<DiskId> {
         let proposal = self.proposal.as_ref()?;
@@ -180,6 +187,7 @@ impl Committer {
             membership,
             spec_version: self.spec_version,
             feature_level: FeatureLevel::LATEST,
+            is_slow_eviction: false,
         }
     }
 }

@@ -66,10 +66,20 @@ impl VolumeController {
             Failure::Refused(Refusal::Fenced(_)) => self.relinquish_volume(),
             // The shard repeats its report once the set has changed.
             _ if !self.context.committer.is_idle() => {}
+            Failure::Slow
+                if self.context.find_replica(disk).is_some_and(|spec| spec.accepts_slowness) =>
+            {
+                tracing::debug!("slow member stays, because the manager accepts its slowness");
+            }
             _ if survivor_count >= needed_count && !self.is_removable(disk) => {
                 tracing::debug!("eviction waits for another member to sync");
             }
-            _ if survivor_count >= needed_count => self.propose_removal(now, disk, true),
+            _ if survivor_count >= needed_count => {
+                self.propose_removal(now, disk, true);
+                if failure == Failure::Slow {
+                    self.context.committer.mark_slow_eviction();
+                }
+            }
             Failure::Regressed | Failure::Refused(Refusal::Store(StoreError::Damaged(_)))
                 if survivor_count == 0 =>
             {

@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 
 use pipevol_protocol::{
     DiskId, Refusal, ReplicaDirective, ReplicaOutage, ReplicaOutageKind, ReplicaSpec, ReplicaState,
-    ReplicaStatistics, ReplicaStatus, ShardIndex, StoreError, VolumeState, VolumeStatus,
+    ReplicaStatistics, ReplicaStatus, ShardIndex, Slowness, SlownessCause, StoreError, VolumeState,
+    VolumeStatus,
 };
 
 use super::attempt::{ReplicaTracker, Stage};
@@ -347,6 +348,27 @@ impl VolumeController {
         };
         let is_erasable = self.erasable_replicas.contains(&disk);
         let is_removable = self.removable_replicas.contains(&disk);
-        ReplicaStatus { disk, state, rebuild_percent, is_erasable, is_removable, statistics }
+        let slowness = self.find_slowness(disk, state);
+        ReplicaStatus {
+            disk,
+            state,
+            rebuild_percent,
+            is_erasable,
+            is_removable,
+            slowness,
+            statistics,
+        }
+    }
+
+    fn find_slowness(&self, disk: DiskId, state: ReplicaState) -> Option<Slowness> {
+        let failure = match state {
+            ReplicaState::Stale => self.context.trackers.get(&disk)?.last_failure.as_ref(),
+            ReplicaState::Healthy | ReplicaState::Rebuilding => self.find_failure(disk),
+        };
+        let has_stalled_disk = self.iter_peer_statuses(disk).any(|(_, peer)| peer.has_stalled_disk);
+        (failure == Some(&Failure::Slow)).then_some(Slowness {
+            cause: if has_stalled_disk { SlownessCause::Disk } else { SlownessCause::Link },
+            excess_latency_us: crate::timing::SLOW_TIMEOUT.as_micros() as u64,
+        })
     }
 }

@@ -17,7 +17,7 @@ use crate::rules::commands::{NodeAction, Outcome};
 use crate::rules::records::{DeletionCause, NodeMode};
 use crate::rules::recovery::{self, Recovery};
 use crate::rules::volumes::{self, Volumes};
-use crate::rules::{descriptions, placement, tombstones};
+use crate::rules::{descriptions, placement, slowness, tombstones};
 
 const MAX_FAULT_DURATION_US: u64 = 86_400_000_000;
 
@@ -107,6 +107,7 @@ pub fn execute_node_action(
         NodeAction::Cordon if node.record.mode == NodeMode::Draining => {}
         NodeAction::Cordon => set_node_mode(cluster, name, NodeMode::Cordoned),
         NodeAction::Uncordon => {
+            slowness::clear_node_marks(cluster, now, name);
             set_maintenance_end(cluster, name, None);
             set_node_mode(cluster, name, NodeMode::Active);
         }

@@ -97,7 +97,9 @@ pub(super) fn set_disk_report(cluster: &mut Cluster, id: DiskId, report: Option<
     disk.report = report;
     if was_reachable != disk.is_reachable() {
         for volume in disk.volumes.clone() {
-            cluster.repair.restart_grace_period(volume, id);
+            if !was_reachable {
+                cluster.repair.handle_returned_disk(volume, id);
+            }
             volumes::add_salvage_candidate(cluster, volume, id);
             cluster.repair.queue_repair(&cluster.volumes, volume);
         }

@@ -11,7 +11,7 @@ use pipevol_api::{
     MAX_HEARTBEAT_EVENTS, NameOwners, NodeEvent, NodeIdentity, NodeReport, NodeRole, Registration,
     RestartOrder, StoreLimit, validate_name,
 };
-use pipevol_protocol::{DiskId, StageReport, VolumeId, define_counter};
+use pipevol_protocol::{DiskId, StageReport, VolumeEventKind, VolumeId, define_counter};
 
 use super::disk_reports::{apply_disk_reports, reapply_disk_reports, track_disk_changes};
 use super::hosts::{confirm_fenced_host, sweep_hosts};
@@ -477,6 +477,11 @@ fn record_node_events(
     for mut event in events.into_iter().skip(recorded_count as usize) {
         // The other kinds state the decisions of managers and administrators.
         if matches!(event.kind, EventKind::Volume(_) | EventKind::DiskError) {
+            if let (EventKind::Volume(VolumeEventKind::RebuildFailed), Some(id)) =
+                (event.kind, event.volume)
+            {
+                cluster.repair.count_failed_attempt(id);
+            }
             sanitize_message(&mut event.message);
             cluster.write_queue.start_group();
             cluster.record_event(now, event.kind, event.volume, Some(name), event.message);

@@ -57,6 +57,7 @@ pub enum Exclusion {
     Placed,
     Deleting,
     Orphan,
+    Slow,
 }
 
 impl Exclusion {
@@ -87,6 +88,7 @@ impl Exclusion {
                 "on a node whose limit of {max_descriptor_count} open files (RLIMIT_NOFILE) allows only \
                  {max_store_count} shards"
             ),
+            Self::Slow => "marked as slow, until `pipevol node uncordon`".into(),
             Self::Placed => "holding a failed replica of the volume".into(),
             Self::Deleting => "deleting an earlier replica of the volume".into(),
             Self::Orphan => {

@@ -128,24 +128,43 @@ pub fn choose_disks(
 ) -> Result<Vec<DiskId>, ApiError> {
     let mut disks = retained.to_vec();
     while disks.len() < replica_count.into() {
-        disks.push(choose_disk(cluster, record, &disks, Urgency::Requested)?);
+        disks.push(find_disk(cluster, record, &disks, Urgency::Requested, true)?);
     }
     Ok(disks.split_off(retained.len()))
 }
 
+/// A slow disk is better than a missing copy, but is no target for a move.
 pub fn choose_disk(
     cluster: &Cluster,
     record: &VolumeRecord,
     peers: &[DiskId],
     urgency: Urgency,
 ) -> Result<DiskId, ApiError> {
+    find_disk(cluster, record, peers, urgency, urgency == Urgency::Repair)
+}
+
+fn find_disk(
+    cluster: &Cluster,
+    record: &VolumeRecord,
+    peers: &[DiskId],
+    urgency: Urgency,
+    may_be_slow: bool,
+) -> Result<DiskId, ApiError> {
     let data_bytes = cluster.volumes.get(&record.id).map_or(0, |volume| volume.data_bytes);
     let request = ReplicaRequest { record, peers, data_bytes, urgency };
-    cluster.placement.choose_disk(
-        request,
-        |disk| find_store_conflict(cluster, record, disk),
-        |candidates| select_spreading_disk(cluster, request, candidates),
-    )
+    let choose_disk = |excludes_slow: bool| {
+        let find_conflict = |disk| {
+            let is_excluded = excludes_slow && cluster.slowness.is_disk_slow(disk);
+            find_store_conflict(cluster, record, disk).or(is_excluded.then_some(Exclusion::Slow))
+        };
+        cluster.placement.choose_disk(request, find_conflict, |candidates| {
+            select_spreading_disk(cluster, request, candidates)
+        })
+    };
+    match choose_disk(true) {
+        Err(_) if may_be_slow && cluster.slowness.has_slow_disks() => choose_disk(false),
+        result => result,
+    }
 }
 
 /// Why an earlier store of the volume keeps `disk` from becoming the target of a rebuild.
@@ -175,7 +194,10 @@ pub fn rank_controller(cluster: &mut Cluster, name: &str) {
     let is_eligible = node.record.role == NodeRole::Controller
         && node.accepts_volumes()
         && !node.is_at_link_limit();
-    if cluster.placement.update_controller(name, is_eligible.then_some(node.volumes.len())) {
+    // A slow node is the last choice.
+    let load =
+        if cluster.slowness.is_controller_slow(name) { usize::MAX } else { node.volumes.len() };
+    if cluster.placement.update_controller(name, is_eligible.then_some(load)) {
         cluster.repair.retry_blocked_volumes(&cluster.volumes);
     }
 }

@@ -26,7 +26,8 @@ pub use self::rebuilds::measure_target_backlog;
 use self::rebuilds::{Rebuild, RebuildKey, measure_rebuilds};
 use self::replicas::drain_repair_queue;
 pub use self::replicas::{
-    get_directive, list_removable_replicas, place_replica, repair_volume, select_retained_disks,
+    get_directive, lacks_replacement, list_removable_replicas, place_replica, repair_volume,
+    select_retained_disks,
 };
 pub use self::reservations::{lacks_rebuild_space, update_reservations};
 use super::cluster::Cluster;
@@ -56,6 +57,8 @@ pub struct Repair {
     /// For each disk, the bytes that each unfinished rebuild has yet to copy to it.
     reservations: BTreeMap<DiskId, BTreeMap<VolumeId, u64>>,
     budgets: Budgets,
+    /// The disks on which a rebuild has joined since the last sweep.
+    joined_disks: BTreeSet<DiskId>,
     needs_scheduling: bool,
     scheduled_at: Instant,
     placement_retried_at: Instant,
@@ -71,6 +74,7 @@ impl Repair {
             ending_rebuilds: BTreeMap::new(),
             reservations: BTreeMap::new(),
             budgets: Budgets::default(),
+            joined_disks: BTreeSet::new(),
             needs_scheduling: false,
             scheduled_at: now,
             placement_retried_at: now,

@@ -202,6 +202,7 @@ fn can_move_replica(cluster: &Cluster, id: VolumeId, source: DiskId, target: Dis
         urgency: Urgency::Optional,
     };
     record.replicas.len() == usize::from(record.replica_count)
+        && !cluster.slowness.is_disk_slow(target)
         && cluster.placement.accepts_replica(request, target)
         && placement::find_store_conflict(cluster, record, target).is_none()
         && volumes::has_all_copies(cluster, volume)

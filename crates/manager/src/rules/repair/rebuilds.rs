@@ -1,11 +1,12 @@
 //! Tracks each placed replica outside its volume's healthy set, and measures what it copies.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use pipevol_protocol::{DiskId, ReplicaState, VolumeId};
 
 use super::Repair;
 use super::budget::{Backlog, CopyPath, MAX_CHARGE_BYTES, compute_charge_bytes};
+use super::grace_period::GraceTimer;
 use crate::rules::cluster::Cluster;
 use crate::rules::volumes::{Volume, Volumes};
 
@@ -26,8 +27,7 @@ pub(super) struct Rebuild {
     pub active_at: Instant,
     /// It was admitted, and then did not run in time.
     pub has_timed_out: bool,
-    /// The total time for which the replica itself prevented its rebuild.
-    pub failed_duration: Duration,
+    pub grace_timer: GraceTimer,
     /// The last reported usage of a new replica. Absent if its disk already had a store of the volume.
     pub used_bytes: Option<u64>,
     /// The controller's counter at the previous sweep.
@@ -59,14 +59,17 @@ impl Repair {
         let needs_rebuild = |disk: DiskId| record.is_placed(disk) && !record.is_member(disk);
         let range = (id, DiskId(0))..=(id, DiskId(u128::MAX));
         let ended = self.rebuilds.extract_if(range, |(_, disk), _| !needs_rebuild(*disk));
-        let admitted = ended.filter(|(_, rebuild)| rebuild.admission != Admission::Queued);
-        self.ending_rebuilds.extend(admitted.map(|(key, _)| (key, 0)));
+        for (key @ (_, disk), rebuild) in ended {
+            self.joined_disks.extend(record.is_member(disk).then_some(disk));
+            self.ending_rebuilds
+                .extend((rebuild.admission != Admission::Queued).then_some((key, 0)));
+        }
         for disk in record.iter_disks().filter(|disk| needs_rebuild(*disk)) {
             self.rebuilds.entry((id, disk)).or_insert(Rebuild {
                 admission: Admission::Queued,
                 active_at: now,
                 has_timed_out: false,
-                failed_duration: Duration::ZERO,
+                grace_timer: GraceTimer::default(),
                 used_bytes: None,
                 reported_copied_bytes: None,
                 copied_bytes: 0,
@@ -83,12 +86,6 @@ impl Repair {
         self.rebuilds.get(&(id, disk)).is_some_and(|rebuild| rebuild.admission == Admission::Paused)
     }
 
-    pub fn restart_grace_period(&mut self, id: VolumeId, disk: DiskId) {
-        if let Some(rebuild) = self.rebuilds.get_mut(&(id, disk)) {
-            (rebuild.failed_duration, rebuild.has_timed_out) = (Duration::ZERO, false);
-        }
-    }
-
     /// Nothing shows what a returning replica lacks, so its charge grows with what it has copied.
     pub(super) fn get_rebuild_backlog(&self, key @ (id, disk): RebuildKey) -> Backlog {
         let missing_bytes = self.get_missing_bytes(id, disk);
@@ -102,10 +99,17 @@ impl Repair {
 pub(super) fn measure_rebuilds(cluster: &mut Cluster) {
     cluster.repair.budgets.start_sweep();
     for key @ (id, disk) in Vec::from_iter(cluster.repair.rebuilds.keys().copied()) {
-        let status = cluster.volumes[&id].get_replica_status(disk);
+        let volume = &cluster.volumes[&id];
+        let status = volume.get_replica_status(disk);
         let rebuild = cluster.repair.rebuilds.get_mut(&key).expect("a listed rebuild exists");
         let bytes =
             rebuild.sample_copied_bytes(status.map(|status| status.statistics.copied_bytes));
+        // A controller of release 0.5.0 reports only the percentage.
+        let progress_bytes = status.map_or(0, |status| {
+            let percent = u64::from(status.rebuild_percent.unwrap_or(0));
+            status.statistics.rebuild_progress_bytes.max(volume.record.size_bytes / 100 * percent)
+        });
+        rebuild.grace_timer.record_progress(progress_bytes, bytes);
         if cluster.disks[&disk].is_usable() {
             let (path, repair) = (CopyPath::new(cluster, id, disk), &mut cluster.repair);
             repair.budgets.record_copied_bytes(&path, bytes);

@@ -47,10 +47,12 @@ pub fn repair_volume(cluster: &mut Cluster, now: Instant, id: VolumeId) {
         return;
     }
     let refusal = place_missing_replicas(cluster, now, id).err().map(|error| error.message);
+    // Which replicas lack a replacement may have changed.
+    let is_blocked = refusal.is_some() || cluster.repair.placement_refusals.contains_key(&id);
     set_placement_refusal(cluster, now, id, refusal);
     remove_surplus_replicas(cluster, now, id);
     let record = &cluster.volumes[&id].record;
-    if record.replicas.len() > record.replica_count.into() {
+    if is_blocked || record.replicas.len() > record.replica_count.into() {
         // The choice of the retiring replicas may have changed.
         volumes::notify_controller(cluster, id);
     }
@@ -64,7 +66,7 @@ pub fn select_retained_disks(cluster: &Cluster, record: &VolumeRecord) -> Vec<Di
             && !disk.record.is_draining()
             && disk.fault.is_none()
             && cluster.get_disk_node(replica.disk).record.mode != NodeMode::Draining
-            && !has_exceeded_grace_period(cluster, record.id, replica.disk)
+            && !needs_replacement(cluster, record.id, replica.disk)
     };
     let mut candidates: Vec<DiskId> =
         record.replicas.iter().filter(is_viable).map(|replica| replica.disk).collect();
@@ -79,6 +81,15 @@ pub fn select_retained_disks(cluster: &Cluster, record: &VolumeRecord) -> Vec<Di
         }
     }
     retained
+}
+
+fn needs_replacement(cluster: &Cluster, id: VolumeId, disk: DiskId) -> bool {
+    has_exceeded_grace_period(cluster, id, disk) || cluster.slowness.is_disk_replaced(disk)
+}
+
+/// Whether the replica has exceeded its grace period, and no disk can replace it.
+pub fn lacks_replacement(cluster: &Cluster, id: VolumeId, disk: DiskId) -> bool {
+    cluster.repair.placement_refusals.contains_key(&id) && needs_replacement(cluster, id, disk)
 }
 
 pub fn get_directive(cluster: &Cluster, record: &VolumeRecord, disk: DiskId) -> ReplicaDirective {
@@ -211,9 +222,13 @@ pub(super) fn list_surplus_replicas(cluster: &Cluster, record: &VolumeRecord) ->
         return Vec::new();
     }
     let retained = select_retained_disks(cluster, record);
-    let candidates = record
-        .iter_disks()
-        .rev()
-        .filter(|disk| !record.is_member(*disk) && !retained.contains(disk));
+    // A copy that crawls is better than none, so it continues until a replacement is placed.
+    let is_needed = |disk: DiskId| {
+        !is_degraded
+            && retained.len() < replica_count
+            && cluster.volumes[&record.id].is_rebuilding(disk)
+    };
+    let candidates = (record.iter_disks().rev())
+        .filter(|disk| !record.is_member(*disk) && !retained.contains(disk) && !is_needed(*disk));
     candidates.take(record.replicas.len() - max_placed_count).collect()
 }

@@ -13,7 +13,7 @@ use crate::rules::feature_gate::check_commit_level;
 use crate::rules::nodes::Disks;
 use crate::rules::records::VolumeRecord;
 use crate::rules::validation::validate_proposal;
-use crate::rules::{recovery, repair};
+use crate::rules::{recovery, repair, slowness};
 
 pub fn handle_commit(
     cluster: &mut Cluster,
@@ -62,10 +62,14 @@ pub fn handle_commit(
             notify_controller(cluster, id);
             return Ok(CommitOutcome::Outdated);
         }
-        if permits_healthy_set(&cluster.disks, record, &membership.healthy_set) {
-            swap_membership(cluster, now, id, request.membership);
-        } else {
+        let mut members = record.membership.healthy_set.iter().copied();
+        let slow_member =
+            members.find(|disk| request.is_slow_eviction && !membership.healthy_set.contains(disk));
+        if !permits_healthy_set(&cluster.disks, record, &membership.healthy_set) {
             update_volume(cluster, id, |record| record.refused_revision = Some(expected.revision));
+        } else if slow_member.is_none_or(|disk| slowness::request_slow_eviction(cluster, id, disk))
+        {
+            swap_membership(cluster, now, id, request.membership);
         }
     }
     Ok(CommitOutcome::Current(cluster.volumes[&id].record.membership.clone()))

@@ -13,7 +13,7 @@ use super::retention::clear_accepted_loss;
 use super::salvage::clear_ended_salvage;
 use super::snapshots::name_unlisted_snapshots;
 use crate::rules::cluster::Cluster;
-use crate::rules::repair;
+use crate::rules::{repair, slowness};
 
 /// Reports about volumes that are not assigned to the node are ignored.
 pub fn apply_volume_reports(
@@ -59,4 +59,5 @@ pub fn apply_volume_reports(
             repair::repair_volume(cluster, now, id);
         }
     }
+    slowness::index_reports(cluster, now, name);
 }

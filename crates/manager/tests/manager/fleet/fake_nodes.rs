@@ -144,12 +144,16 @@ impl Fleet {
         mut membership: Membership,
     ) -> Result<CommitOutcome, ApiError> {
         membership.revision = membership.revision.successor();
+        let is_slow_eviction = volume.membership.healthy_set.iter().any(|disk| {
+            self.slow_disks.contains_key(disk) && !membership.healthy_set.contains(disk)
+        }) && membership.eviction_count > volume.membership.eviction_count;
         let request = CommitRequest {
             spec_version: volume.spec.description.version,
             volume: volume.spec.id,
             expected: volume.membership.get_stamp(),
             membership,
             feature_level: FeatureLevel::LATEST,
+            is_slow_eviction,
         };
         self.manager.handle_commit(self.now, identity, request)
     }
@@ -162,7 +166,9 @@ impl Fleet {
             membership.begin_epoch(membership.epoch.successor(owner as u32), OwnerId(owner.into()));
         }
         let is_usable = |replica: &&ReplicaSpec| {
-            !replica.directive.is_lost() && self.running_disks.contains_key(&replica.disk)
+            !replica.directive.is_lost()
+                && self.running_disks.contains_key(&replica.disk)
+                && !self.cut_links.contains(&(node.identity.name.clone(), replica.node.clone()))
         };
         let usable = BTreeMap::from_iter(
             spec.replicas.iter().filter(is_usable).map(|replica| (replica.disk, replica.directive)),
@@ -188,7 +194,17 @@ impl Fleet {
         members.retain(|disk| usable.contains_key(disk));
         for (disk, directive) in usable {
             let key = (spec.id, disk);
-            if directive == ReplicaDirective::Retiring && members.len() > spec.replica_count.into()
+            let mut replicas = spec.replicas.iter();
+            if self.slow_disks.contains_key(&disk)
+                && replicas.any(|replica| replica.disk == disk && !replica.accepts_slowness)
+                && directive != ReplicaDirective::Retiring
+            {
+                if members.len() > 2 && members.contains(&disk) {
+                    members.retain(|member| *member != disk);
+                    membership.eviction_count += 1;
+                }
+            } else if directive == ReplicaDirective::Retiring
+                && members.len() > spec.replica_count.into()
             {
                 members.retain(|member| *member != disk);
             } else if directive == ReplicaDirective::Active {
@@ -254,6 +270,12 @@ impl Fleet {
         };
         let disks = volume.spec.replicas.iter().map(|replica| replica.disk);
         let replica_count = disks.clone().filter(is_healthy).count();
+        let write_histogram = (self.write_latencies.get(&node.identity.name))
+            .map(|latency| LatencyHistogram {
+                total_us: latency.as_micros() as u64 * self.step_count,
+                counts: [self.step_count, 0, 0, 0],
+            })
+            .unwrap_or_default();
         let replicas = disks.map(|disk| {
             let state = match node.rebuilds.contains_key(&(volume.spec.id, disk)) {
                 true => ReplicaState::Rebuilding,
@@ -276,9 +298,12 @@ impl Fleet {
                 rebuild_percent: None,
                 is_erasable,
                 is_removable: is_erasable,
+                slowness: (self.slow_disks.get(&disk))
+                    .map(|cause| Slowness { cause: *cause, excess_latency_us: 20_000 }),
                 statistics: ReplicaStatistics {
                     used_bytes: data_bytes.copied().unwrap_or(copied_bytes),
                     copied_bytes,
+                    latencies: ReplicaLatencies { write: write_histogram, ..Default::default() },
                     rebuild_progress_bytes: copied_bytes,
                     shared_bytes: self
                         .shared_bytes

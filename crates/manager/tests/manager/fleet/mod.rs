@@ -58,6 +58,12 @@ pub struct Fleet {
     pub copy_rates: Option<CopyRates>,
     /// What each unfinished rebuild has copied at those rates.
     pub copied_bytes: BTreeMap<(VolumeId, DiskId), u64>,
+    /// Controllers report these disks as slow, evict them, and do not rebuild them unless they must.
+    pub slow_disks: BTreeMap<DiskId, SlownessCause>,
+    /// The pairs of a controller node and a replica node that cannot reach each other.
+    pub cut_links: BTreeSet<(String, String)>,
+    /// The write latency of each controller node that has clients.
+    pub write_latencies: BTreeMap<String, Duration>,
     /// The fence that the stores of each disk report.
     pub fences: BTreeMap<DiskId, Epoch>,
     /// What each store holds.
@@ -106,6 +112,9 @@ impl Fleet {
             shared_bytes: BTreeMap::new(),
             copy_rates: None,
             copied_bytes: BTreeMap::new(),
+            slow_disks: BTreeMap::new(),
+            cut_links: BTreeSet::new(),
+            write_latencies: BTreeMap::new(),
             fences: BTreeMap::new(),
             record_copies: BTreeMap::new(),
         };
@@ -211,6 +220,8 @@ impl Fleet {
         }
         if self.step_count.is_multiple_of(STEPS_PER_HEARTBEAT) {
             self.advance_copies();
+            let busy = self.write_latencies.keys().filter(|name| self.nodes[*name].is_running);
+            self.active_controllers.extend(busy.cloned());
         }
         let finishing = self.nodes.iter().filter(|(_, node)| {
             node.rebuilds
