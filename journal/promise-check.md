@@ -293,3 +293,32 @@ Three of 91 episodes timed out on commit 87f4b3a, without wrong data.
   injects the fault again after the restart, and keeps that requirement.
 - `damage_last_replica`, seed 777031383. The probe for a serving export read only the first 32 blocks, and the episode had damaged their index page.
   It now also reads the last block, which a failed export must refuse too.
+
+## The mechanisms of 0.6.0
+
+A model that wrote none of them listed what the documents promise about each mechanism since 36a77b4. The check had no episode for any. The summary of a run now counts
+how often each was entered, from the episodes' own evidence and the nodes' debug logs.
+
+| Mechanism | Promise | Episodes | Evidence that it was entered |
+|---|---|---|---|
+| The growing ring | A backlog above the idle size survives SIGKILL on each member alone | `replay_grown_staging_rings` | Bytes acknowledged while every disk stalls |
+| Early commits, the shared flush | A flush survives a power loss | The [disk fault test](../docs/disk-faults.md), and the episodes that cut the power | |
+| The flush's merged confirmation | A deposed controller answers no flush | `force_attach_elsewhere` | |
+| Subtasks | Every promise holds at saturation | `fail_nodes_at_saturation` | Links that start to offload |
+| Channels | The loss, or the delay, of one connection reorders no write | `fail_single_connections`, and two in five of all episodes | Joined channels |
+| The copy budget, the repair budget | Each volume becomes healthy under load | Every episode | Evictions, paused rebuilds |
+| Mixed versions | Every promise holds in any upgrade order, and the feature level then rises | `upgrade_under_load`, `mix_faults_with_mixed_versions` | Upgraded nodes |
+| Planned stops | No error and no loss, also with a fault during the stop, or a reboot of all afterwards | `stop_replicas_under_load`, `stop_and_reboot_every_host`, `restart_daemons_in_place` | Evictions of a stopping node |
+| `snapshot diff` | It lists each block that differs, and none that nobody wrote | The final checks of every episode | Compared pairs |
+| Backups and restores | Each job resumes after any crash. A restore equals its snapshot, also after a revert, a resize and the deletion of another backup. | `interrupt_backups` | Faults while a job was running |
+| Snapshot groups | One instant across controller nodes, and all or none | `interrupt_snapshot_groups` | Checked groups |
+| Schedules | Only their own snapshots expire, across changes of leader | `interrupt_schedule` | The same |
+| The handover | No closed connection, error or lost write, also if it is cancelled. A crash in it is reported like any other. | `hand_over_busy_clients`, `fail_other_nodes_in_handover`, `kill_controller_in_handover`, `mix_faults` | Completed and cancelled handovers |
+
+As a control, the check of groups failed in its first run on snapshots that three concurrent commands had taken. The check of diffs has a self-test.
+
+### Findings
+
+| Finding | Outcome |
+|---|---|
+| A TCP client that reads no replies, and has a write that overlaps another connection's, cancels each handover of its node until that write times out. Its write waits for a proof that it cannot give. | No promise is broken, and the episode accepts that refusal for TCP alone. |

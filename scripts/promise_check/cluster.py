@@ -143,6 +143,13 @@ class FaultCluster(TemporaryCluster):
         with BackgroundCommand([self.get_node_binary(name), *arguments]) as command:
             command.wait_for_output(timeout_s)
 
+    def start_handover(self, name):
+        """Returns the running command. It needs no manager."""
+        report_progress(f"hand the clients of {name} over")
+        config_path = self.directory / "nodes" / name / "config.toml"
+        arguments = "controller", "--config", config_path, "--restart-process", self.get_pid(name)
+        return BackgroundCommand([self.get_node_binary(name), *arguments])
+
     def upgrade_nodes(self, *names):
         """Takes effect at each node's next start."""
         report_progress(f"upgrade {' '.join(names)}")

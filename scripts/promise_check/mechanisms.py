@@ -8,6 +8,8 @@ LOG_TEXTS = {
     "channel": "a channel has joined",
     "subtasks of a link": "a link starts to offload",
     "paused rebuild": "rebuild is paused for a more urgent one",
+    "handover": "step=Stop",
+    "cancelled handover": "handover is cancelled",
     "eviction": "was evicted because",
     "eviction of a stopping node": "evicted because its node is stopping",
 }

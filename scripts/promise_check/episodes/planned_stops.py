@@ -62,6 +62,5 @@ def restart_daemons_in_place(context: Context) -> None:
             volume.wait_for_requests()
             cluster.run_logged_command("node", "restart", node)
         volume.wait_until_healthy()
-        with volume.permit_outcomes(Outcome.DISCONNECTED):
-            cluster.run_logged_command("cluster", "restart", "--yes")
+        cluster.run_logged_command("cluster", "restart")
         volume.wait_for_requests()

@@ -28,7 +28,7 @@ class FaultMixer:
         self._lose_disk_data(self._generator.choice(self._cluster.replicas))
         steps = [self._stop_node, self._stop_node, self._pause_node, self._partition_network]
         steps += [self._restart_node, self._restart_node, self._reset_connections]
-        steps += [self._fail_one_connection]
+        steps += [self._fail_one_connection, self._start_handover]
         steps += [self._delay_disk, self._create_snapshot, self._force_attach, self._end_outages]
         steps += [self._kill_etcd_member] * bool(self._cluster.etcd)
         for run_step in self._generator.choices(steps, k=self._generator.randint(3, 8)):
@@ -75,6 +75,11 @@ class FaultMixer:
         network, node = self._cluster.network, self._generator.choice(self._cluster.replicas)
         faults = network.reset_one_connection, network.hold_one_connection
         self._generator.choice(faults)(node, self._generator)
+
+    def _start_handover(self):
+        node = self._generator.choice(self._cluster.controllers)
+        if self._cluster.get_pid(node) and node not in self._cluster.old_nodes:
+            self._context.enter_context(self._cluster.start_handover(node))
 
     def _end_outages(self):
         self._cluster.network.heal_partitions()
