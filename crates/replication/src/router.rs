@@ -22,6 +22,9 @@ use crate::striping::{BLOCK_BYTES, Striping, clamp_to_stripe, round_down, round_
 
 /// Bounds the work of one block status reply or diff.
 const MAX_BLOCK_STATUS_BYTES: u64 = 4 << 30;
+/// A longer write becomes several mutations. A replica then stores one while the next is in transit, and
+/// other requests can pass between them.
+const MAX_MUTATION_BLOCKS: u64 = 32;
 
 #[derive(Clone, Copy, Debug)]
 pub struct RouterConfig {
@@ -333,7 +336,10 @@ impl<C> RequestRouter<C> {
                 let bytes = data.split_to(remaining.min(BLOCK_BYTES - in_block) as usize);
                 Change::Partial { block, offset: in_block as usize, bytes, is_trim_edge }
             } else {
-                let length = clamp_to_stripe(offset, round_down(remaining));
+                let block_count = clamp_to_stripe(offset, round_down(remaining)) / BLOCK_BYTES;
+                // Equal parts leave no remainder that a shard would take for a small write.
+                let part_count = block_count.div_ceil(MAX_MUTATION_BLOCKS);
+                let length = block_count.div_ceil(part_count) * BLOCK_BYTES;
                 let data = BlockData::new(data.split_to(length as usize));
                 Change::Whole(Mutation::Write { first_block: block, data })
             };

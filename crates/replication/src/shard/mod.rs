@@ -5,6 +5,7 @@
 
 mod blocked_writes;
 mod broadcast;
+mod change_queue;
 mod chunk;
 mod commands;
 mod comparison;
@@ -42,6 +43,7 @@ use pipevol_protocol::{
 };
 use slotmap::KeyData;
 
+use self::change_queue::ChangeQueue;
 use self::durability::Durability;
 use self::failure_detector::CheckTimer;
 use self::flush_predictor::FlushPredictor;
@@ -119,7 +121,7 @@ pub struct ShardController {
     catalog: Catalog,
     lineage: Lineage,
     record_copy: EncodedRecordCopy,
-    queued_changes: VecDeque<QueuedChange>,
+    queued_changes: ChangeQueue,
     write_fence: WriteFence,
     merges: BTreeMap<BlockIndex, PendingMerge>,
     /// The changes in `merges`, each of which becomes a mutation of one block.
@@ -170,7 +172,7 @@ impl ShardController {
             catalog: Catalog::default(),
             lineage: Lineage::default(),
             record_copy: EncodedRecordCopy::default(),
-            queued_changes: VecDeque::new(),
+            queued_changes: ChangeQueue::new(limits.frame_block_count),
             write_fence: WriteFence::default(),
             merges: BTreeMap::new(),
             merging_change_count: 0,
@@ -215,16 +217,20 @@ impl ShardController {
         };
         match operation {
             ShardOperation::Change { change, is_durable, proof, sent_before } => {
-                self.queued_changes.push_back(QueuedChange {
-                    requester,
-                    change,
-                    is_durable,
-                    proof,
-                    sent_before,
-                    release: None,
-                });
+                self.queued_changes.push_back(
+                    now,
+                    QueuedChange {
+                        requester,
+                        change,
+                        is_durable,
+                        proof,
+                        sent_before,
+                        release: None,
+                    },
+                );
             }
             ShardOperation::Read { kind, view, range } => {
+                self.queued_changes.record_request(now, range.end - range.start);
                 let reader = Reader::Client(requester, self.replicas.rounds.add_read());
                 self.reads.insert(reader, kind, view, range);
             }

@@ -43,6 +43,10 @@ pub(super) struct Release {
 }
 
 impl QueuedChange {
+    pub fn overlaps(&self, other: &Self) -> bool {
+        overlaps(&self.get_byte_range(), &other.get_byte_range())
+    }
+
     fn get_byte_range(&self) -> Range<u64> {
         match &self.change {
             Change::Whole(mutation) => {

@@ -8,7 +8,7 @@ use pipevol_protocol::{
 };
 
 use super::ShardController;
-use super::log::{LogEntry, get_range};
+use super::log::{LogEntry, count_data_blocks, get_range};
 use super::outbox::RequestKind;
 use super::peer::{Peer, Role};
 use super::reads::{ReadKey, Reader};
@@ -66,13 +66,14 @@ impl ShardController {
 
     /// Sequences queued changes, as far as the limits and the replicas' space allow.
     pub(super) fn admit_changes(&mut self, now: Instant) {
+        self.queued_changes.record_commits(now, &self.log);
         let is_full = self.replicas.iter_required().any(|peer| peer.is_full);
         while self.log.entry_count() + self.merging_change_count < self.limits.max_mutation_count
             && self.count_uncommitted_blocks() < self.limits.max_block_count
             && self.durability.has_capacity(self.count_uncommitted_blocks())
             && self.durability.is_below_memory_limit(self.count_target_lag_blocks())
             && let Some(queued) =
-                self.write_fence.poll_released(now).or_else(|| self.queued_changes.pop_front())
+                self.write_fence.poll_released(now).or_else(|| self.queued_changes.pop_front(now))
         {
             if now >= queued.requester.deadline {
                 continue;
@@ -123,7 +124,10 @@ impl ShardController {
             Verdict::Admitted(queued) => match queued.change {
                 Change::Whole(mutation) => {
                     let (requester, is_durable) = (Some(queued.requester), queued.is_durable);
-                    self.sequence_mutation(LogEntry { mutation, requester, is_durable });
+                    let block_count = count_data_blocks(&mutation);
+                    let sequence =
+                        self.sequence_mutation(LogEntry { mutation, requester, is_durable });
+                    self.queued_changes.record_sequence(now, sequence, block_count);
                 }
                 Change::Partial { block, .. } => self.start_merge(block, queued),
             },

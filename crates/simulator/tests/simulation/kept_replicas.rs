@@ -292,8 +292,8 @@ fn older_replica_is_rebuilt_after_more_takeovers_than_the_history_holds() -> Che
     simulation.start_nodes(&[REPLICAS[0], REPLICAS[2]]);
     simulation.run_for(30 * SECOND)?;
     assert_eq!(simulation.cluster.list_member_nodes(VOLUME), REPLICAS[1..]);
-    // The last write was in flight during an eviction, so that eviction's empty trim follows it.
-    assert_eq!(get_retention(&simulation).loss.unwrap().block_count, 2);
+    // The last write has eight parts. It was in flight during an eviction, so that eviction's empty trim follows it.
+    assert_eq!(get_retention(&simulation).loss.unwrap().block_count, 8 + 1);
     Ok(())
 }
 

@@ -2,6 +2,7 @@
 //! asserts only what its scenario adds to the guarantees.
 
 mod awaited_replicas;
+mod bulk_writes;
 mod congested_links;
 mod copy_budget;
 mod damage_recovery;
