@@ -181,8 +181,13 @@ fn execute_mutations(
         data_bytes += count_data_bytes(Some(&mutation));
         cost_ns += context.execute_operation(&match mutation {
             Mutation::Write { first_block, data } => {
-                context.space.borrow_mut().loan.record_write(data.checksums.len() as u64);
+                context.space.borrow_mut().loan.record_write(data.block_count(), &context.tuning);
                 context.log.borrow_mut().start_write(context, &data.bytes);
+                context.defragmenter.borrow_mut().record_write(
+                    first_block as Block,
+                    data.block_count(),
+                    &context.tuning,
+                );
                 let locations = write_data(context, data);
                 LogOperation::Write { first_block: first_block as Block, locations }
             }
@@ -253,6 +258,7 @@ fn execute_request(context: &Rc<Context>, tasks: &mut Tasks, request: StoreReque
             });
         }
         StoreRequest::Read { tag, view, range } => {
+            context.defragmenter.borrow_mut().record_read(range.end - range.start);
             if range.end - range.start == 1
                 && let Some(location) = find_cached_location(context, view, range.start as Block)
             {

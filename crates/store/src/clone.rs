@@ -58,7 +58,8 @@ async fn create_clone(
     context.scheduler.wait_until(|| !context.is_running(Job::Maintenance)).await;
     context.set_running(Job::Maintenance, true);
     let (key, durable_names) = (ShardKey { volume, ..context.key }, &RefCell::default());
-    let directory = Directory { scheduler: &context.scheduler, volume, durable_names };
+    let directory =
+        Directory { scheduler: &context.scheduler, volume, durable_names, has_bulk_reads: false };
     let files = directory.list_files().await?;
     // An earlier attempt may have ended before or in the sync of the superblock.
     let drop_caches = SUPERBLOCK_FILES.map(|file| DiskOperation::DropCache { file });

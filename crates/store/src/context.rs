@@ -16,6 +16,7 @@ use crate::maintenance::PendingMaintenance;
 use crate::scheduler::Scheduler;
 use crate::slot::SLOT_BYTES;
 use crate::space::budget::SpaceBudget;
+use crate::space::defragmenter::Defragmenter;
 use crate::space::monitor::{Pressure, SpaceMonitor};
 use crate::space::pages::PageAllocator;
 use crate::space::policy::SpacePolicy;
@@ -117,6 +118,7 @@ pub struct Context {
     pub superblock: RefCell<SuperblockWriter>,
     pub space: RefCell<SpaceMonitor>,
     pub space_retries: RefCell<SpaceRetries>,
+    pub defragmenter: RefCell<Defragmenter>,
     pub damage: RefCell<DamageTracker>,
     pub maintenance: RefCell<PendingMaintenance>,
     pub metadata_files: RefCell<MetadataFiles>,
@@ -144,6 +146,7 @@ impl Context {
             superblock: RefCell::default(),
             space: RefCell::new(SpaceMonitor::new(space_budget)),
             space_retries: RefCell::default(),
+            defragmenter: RefCell::default(),
             damage: RefCell::default(),
             maintenance: RefCell::default(),
             metadata_files: RefCell::default(),
@@ -157,6 +160,15 @@ impl Context {
             scheduler: &self.scheduler,
             volume: self.key.volume,
             durable_names: &self.durable_names,
+            has_bulk_reads: false,
+        }
+    }
+
+    /// The directory for the reads of `block_count` blocks.
+    pub fn get_read_directory(&self, block_count: usize) -> Directory<'_> {
+        Directory {
+            has_bulk_reads: block_count >= self.tuning.extent_blocks as usize,
+            ..self.directory()
         }
     }
 

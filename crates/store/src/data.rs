@@ -24,7 +24,7 @@ pub async fn read_blocks(context: &Context, locations: &[Location]) -> SmallVec<
             || (location.slot == next.slot && !next.slot.has_data())
     };
     let start_read = |extent: &[Location]| {
-        let (directory, first) = (context.directory(), extent[0].slot);
+        let (directory, first) = (context.get_read_directory(locations.len()), extent[0].slot);
         // A reply that waits for its link must not occupy the staging ring.
         let unwritten = context
             .log
@@ -99,7 +99,9 @@ pub async fn verify_blocks(
         let unwritten = Vec::from_iter(
             slots.iter().map(|slot| context.log.borrow().writeback.find_block(*slot)),
         );
-        let blocks = read_slots(context.directory(), FileKind::Segment, &slots, source).await;
+        let blocks =
+            read_slots(context.get_read_directory(slots.len()), FileKind::Segment, &slots, source)
+                .await;
         results.extend(std::iter::zip(chunk, blocks).zip(unwritten).map(
             |((location, block), unwritten)| {
                 Ok(unwritten

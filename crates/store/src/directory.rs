@@ -71,6 +71,8 @@ pub struct Directory<'a> {
     pub scheduler: &'a Scheduler,
     pub volume: VolumeId,
     pub durable_names: &'a RefCell<DurableNames>,
+    /// See [`DiskOperation::Read::is_bulk`].
+    pub has_bulk_reads: bool,
 }
 
 impl<'a> Directory<'a> {
@@ -113,8 +115,14 @@ impl<'a> Directory<'a> {
         length: usize,
         source: ReadSource,
     ) -> impl Future<Output = ReadResult<Bytes>> {
-        let bypasses_cache = source == ReadSource::Device;
-        self.start_data_request(DiskOperation::Read { file, offset, length, bypasses_cache })
+        let (bypasses_cache, is_bulk) = (source == ReadSource::Device, self.has_bulk_reads);
+        self.start_data_request(DiskOperation::Read {
+            file,
+            offset,
+            length,
+            bypasses_cache,
+            is_bulk,
+        })
     }
 
     pub fn start_data_request(

@@ -99,6 +99,8 @@ pub enum DiskOperation {
         length: usize,
         /// Reads the device instead of the page cache. The range must then be whole blocks.
         bypasses_cache: bool,
+        /// It is one of many for a scan or a copy, so other reads need not wait for it.
+        is_bulk: bool,
     },
     /// Writes all of `buffers`, and creates the file if it is absent.
     Write {

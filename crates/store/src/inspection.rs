@@ -58,7 +58,12 @@ impl Inspection {
 
 async fn inspect_directory(scheduler: Rc<Scheduler>, key: ShardKey) -> Result<StoreSummary> {
     let durable_names = &RefCell::default();
-    let directory = Directory { scheduler: &scheduler, volume: key.volume, durable_names };
+    let directory = Directory {
+        scheduler: &scheduler,
+        volume: key.volume,
+        durable_names,
+        has_bulk_reads: false,
+    };
     match read_summary(directory, key).await {
         // A read of the superblock can be torn while a source writes it for a clone.
         Err(StoreError::Damaged(_)) => read_summary(directory, key).await,

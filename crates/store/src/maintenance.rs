@@ -103,6 +103,7 @@ pub fn needs_round(context: &Context) -> bool {
         && (maintenance.is_space_check_due()
             || maintenance.is_release_due()
             || context.damage.borrow().needs_restoration
+            || context.defragmenter.borrow().is_due
             || needs_checkpoint(context))
 }
 
@@ -154,6 +155,8 @@ pub async fn run_round(context: &Rc<Context>) -> Result<()> {
         || (needs_space_check && exceeds_checkpoint_threshold(context, is_idle))
     {
         run_checkpoint_with_sweep(context).await?;
+    } else if context.defragmenter.borrow().is_due {
+        defragment_regions(context).await?;
     }
     if needs_space_check {
         check_space(context, is_idle).await?;
@@ -196,6 +199,19 @@ async fn run_checkpoint_with_sweep(context: &Context) -> Result<()> {
         }
         maintenance.needs_space_check = true;
     }
+    Ok(())
+}
+
+async fn defragment_regions(context: &Context) -> Result<()> {
+    if context.evaluate_space_policy(|policy| policy.may_defragment()) {
+        context.defragmenter.borrow_mut().select_regions();
+        run_checkpoint_with_sweep(context).await?;
+        context.defragmenter.borrow_mut().finish_regions(&context.tuning);
+        remove_empty_segments(context, true).await?;
+    } else {
+        context.defragmenter.borrow_mut().cancel_candidates();
+    }
+    context.maintenance.borrow_mut().needs_space_check |= !context.defragmenter.borrow().is_due;
     Ok(())
 }
 

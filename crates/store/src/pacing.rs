@@ -108,6 +108,9 @@ impl Pacer {
 
     pub fn handle_timeout(&mut self, now: Instant, context: &Context) {
         self.release_retry_at.take_if(|retry_at| *retry_at <= now);
+        if self.budget.has_backlog(now) {
+            context.defragmenter.borrow_mut().record_backlog(&context.tuning);
+        }
         if self.get_slice_time(now, context).is_some_and(|slice_at| slice_at <= now) {
             if self.reserved_at <= now {
                 self.reserved_at = self.budget.reserve_slice(now);

@@ -29,6 +29,7 @@ use crate::log::BatchNumber;
 use crate::log::sync::wait_until_held;
 use crate::scheduler::join_all;
 use crate::slot::{SLOT_BYTES, Slot};
+use crate::space::defragmenter::Fragmentation;
 use crate::validation::clamp_range;
 
 /// This many consecutive short ranges of a scan are read concurrently.
@@ -112,11 +113,24 @@ impl Cut {
             }
             (start, highest_stamp) = (window.end, highest_stamp.max(window.highest_stamp));
         }
+        // Snapshots are read once, by backups.
+        if view == View::Head {
+            self.record_scan(range.start, &locations);
+        }
         // A read waits only for the writes that it overlaps.
         if self.unheld_stamp.is_some_and(|unheld| highest_stamp >= unheld) {
             self.wait_until_held().await;
         }
         Ok(StoreReply::Blocks(read_blocks(&self.context, &locations).await))
+    }
+
+    fn record_scan(&self, block: Block, locations: &[Location]) {
+        let Context { tuning, slots, defragmenter, .. } = &*self.context;
+        if tuning.unlent_bytes.is_some() && locations.len() >= tuning.extent_blocks as usize {
+            let read_slots = locations.iter().map(|location| location.slot);
+            let measured = Fragmentation::measure(read_slots, &slots.borrow());
+            defragmenter.borrow_mut().record_scan(block, measured, tuning);
+        }
     }
 
     pub async fn read_versions(&self, keys: Vec<VersionKey>) -> Result<StoreReply> {

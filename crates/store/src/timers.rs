@@ -27,6 +27,7 @@ impl Timers {
     }
 
     pub fn schedule_retry(&mut self, now: Instant, context: &Context) {
+        context.defragmenter.borrow_mut().schedule_interval(now, &context.tuning);
         if context.scheduler.needs_retry() || context.space_retries.borrow().is_blocked() {
             self.retry_deadline.get_or_insert_with(|| now + context.tuning.retry_interval);
         }
@@ -39,6 +40,7 @@ impl Timers {
             self.space_check_deadline,
             self.retry_deadline,
             context.space.borrow().loan.period_end,
+            context.defragmenter.borrow().interval_end,
         ]
         .into_iter()
         .flatten()
@@ -58,6 +60,7 @@ impl Timers {
             context.log.borrow_mut().seal_batch(context);
             context.log.borrow_mut().writeback.start_group(context, WritebackScope::All);
         }
+        context.defragmenter.borrow_mut().handle_timeout(now, tuning);
         if context.space.borrow_mut().loan.handle_timeout(now, tuning) {
             context.maintenance.borrow_mut().needs_space_check = true;
         }

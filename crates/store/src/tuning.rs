@@ -10,6 +10,12 @@ pub struct StoreTuning {
     pub unlent_bytes: Option<u64>,
     /// A loan ends one to two of these after the last small write.
     pub(crate) loan_period: Duration,
+    /// A write of this many blocks is large, and a gap of this many slots long.
+    pub(crate) extent_blocks: u32,
+    /// The unit of defragmentation.
+    pub(crate) region_blocks: u32,
+    /// It runs while clients read and write fewer blocks than this in a `space_check_interval`.
+    pub(crate) low_load_blocks: u64,
     /// Slots that a busy store may occupy beyond 1.24 times its data, for longer runs.
     pub spare_slots: u64,
     /// A store is full when the host has less than this, plus the size of the index, available.
@@ -77,6 +83,9 @@ impl Default for StoreTuning {
         Self {
             unlent_bytes: None,
             loan_period: Duration::from_secs(300),
+            extent_blocks: 16,
+            region_blocks: 16_384,
+            low_load_blocks: 4096,
             spare_slots: 65_536,
             full_reserve_bytes: 96 << 20,
             uses_journal: true,
@@ -122,6 +131,9 @@ impl StoreTuning {
         Self {
             unlent_bytes: Some(16 << 20),
             loan_period: Duration::from_millis(500),
+            extent_blocks: 3,
+            region_blocks: 16,
+            low_load_blocks: 64,
             spare_slots: 16,
             full_reserve_bytes: 2 << 20,
             uses_journal: true,

@@ -221,8 +221,13 @@ impl DiskQueue {
             {
                 &workers.transfers
             }
-            DiskOperation::Read { file, offset, length, .. } => {
-                return self.start_transfer(id, volume, Transfer::for_read(file, offset, length));
+            DiskOperation::Read { file, offset, length, is_bulk, .. } => {
+                let transfer = Transfer::for_read(file, offset, length);
+                return self.start_transfer(
+                    id,
+                    volume,
+                    Transfer { is_bulk_read: is_bulk, ..transfer },
+                );
             }
             DiskOperation::Write { file, offset, buffers } => {
                 let transfer = Transfer::for_write(file, offset, buffers);

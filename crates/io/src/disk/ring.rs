@@ -40,10 +40,14 @@ const SHARING_DURATION: Duration = Duration::from_millis(100);
 /// The data writes in flight. A sync's own writes can starve behind a longer queue in the
 /// kernel's elevator. See `journal/slow-disk.md`.
 const MAX_DATA_WRITES: usize = 48;
+/// The reads in flight. A small read waits behind them, and with the writes they fit a device queue of 256
+/// requests, beyond which io_uring gives each to a thread. See `journal/aged-scans.md`.
+const MAX_READS: usize = 160;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum TransferClass {
     Read,
+    BulkRead,
     DataWrite,
     MetadataWrite,
 }
@@ -84,6 +88,7 @@ impl RingTransfer {
 
     fn get_class(&self) -> TransferClass {
         match (self.transfer.is_write(), self.transfer.file.kind) {
+            (false, _) if self.transfer.is_bulk_read => TransferClass::BulkRead,
             (false, _) => TransferClass::Read,
             (true, FileKind::Segment) => TransferClass::DataWrite,
             (true, _) => TransferClass::MetadataWrite,
@@ -176,6 +181,7 @@ pub(super) struct RingTask {
     in_flight: SlotMap<DefaultKey, RingTransfer>,
     cost_in_flight: usize,
     data_write_count: usize,
+    read_count: usize,
     last_volume: Option<VolumeId>,
     shared_until: Instant,
 }
@@ -191,6 +197,7 @@ impl RingTask {
             in_flight: SlotMap::new(),
             cost_in_flight: 0,
             data_write_count: 0,
+            read_count: 0,
             last_volume: None,
             shared_until: Instant::now(),
         })
@@ -203,7 +210,12 @@ impl RingTask {
     ) -> impl Fn(&(VolumeId, TransferClass)) -> bool + use<> {
         let admits_any = now >= self.shared_until || self.cost_in_flight < MAX_SHARED_COST;
         let admits_data = self.data_write_count < MAX_DATA_WRITES;
-        move |(_, class)| admits_any && (admits_data || *class != TransferClass::DataWrite)
+        let admits_read = self.read_count < MAX_READS;
+        move |(_, class)| match class {
+            TransferClass::Read | TransferClass::BulkRead => admits_any && admits_read,
+            TransferClass::DataWrite => admits_any && admits_data,
+            TransferClass::MetadataWrite => admits_any,
+        }
     }
 
     fn submit_transfers(&mut self, now: Instant) {
@@ -215,6 +227,7 @@ impl RingTask {
                 .or_else(|| self.other_transfers.pop(self.build_flow_filter(now)))
         {
             self.data_write_count += usize::from(transfer.get_class() == TransferClass::DataWrite);
+            self.read_count += usize::from(!transfer.transfer.is_write());
             self.cost_in_flight += transfer.get_cost();
             let has_later_sync = transfer.request.flush_ticket.is_some();
             let entry = build_entry(&transfer.file, &mut transfer.transfer, has_later_sync);
@@ -246,6 +259,7 @@ impl RingTask {
             let transfer = transfer.expect("each entry completes once");
             self.cost_in_flight -= transfer.get_cost();
             self.data_write_count -= usize::from(transfer.get_class() == TransferClass::DataWrite);
+            self.read_count -= usize::from(!transfer.transfer.is_write());
             transfer.handle_result(entry.result());
         }
     }

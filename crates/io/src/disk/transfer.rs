@@ -20,6 +20,7 @@ pub(super) struct Transfer {
     /// A write that includes its own sync.
     pub is_durable: bool,
     pub creates_file: bool,
+    pub is_bulk_read: bool,
     /// The source's buffers as the `iovec` array of a vectored write in io_uring. Only the kernel reads it.
     pub slices: Vec<IoSlice<'static>>,
 }
@@ -65,6 +66,7 @@ impl Transfer {
             memory: Memory::Destination(buffer),
             is_durable: false,
             creates_file: false,
+            is_bulk_read: false,
             slices: Vec::new(),
         }
     }
@@ -78,6 +80,7 @@ impl Transfer {
             memory: Memory::Source(buffers),
             is_durable: false,
             creates_file: true,
+            is_bulk_read: false,
             slices: Vec::new(),
         }
     }

@@ -64,6 +64,7 @@ fn generate_request(random: &mut SmallRng) -> DiskRequest {
             offset,
             length,
             bypasses_cache: kind == FileKind::Segment && length > 4 * BLOCK_SIZE,
+            is_bulk: false,
         },
         _ => {
             let bytes = build_pattern(random.random_range(0..256), length);
@@ -145,8 +146,13 @@ fn every_engine_completes_more_requests_than_its_queue_holds() {
         (0..BLOCK_COUNT / 2).for_each(|_| assert_eq!(driver.wait_for_success(), 0));
         let reads = (0..BLOCK_COUNT as u64).map(|index| {
             let offset = index * BLOCK_SIZE as u64;
-            let operation =
-                DiskOperation::Read { file, offset, length: BLOCK_SIZE, bypasses_cache: false };
+            let operation = DiskOperation::Read {
+                file,
+                offset,
+                length: BLOCK_SIZE,
+                bypasses_cache: false,
+                is_bulk: false,
+            };
             Some(DiskRequest::new(DiskRequestId(index), KEY.volume, operation))
         });
         driver.mailbox.send_batch(&mut reads.collect());
@@ -166,8 +172,13 @@ fn every_engine_notices_a_truncated_or_deleted_file() {
     for driver in start_all_drivers() {
         driver.execute_operation(build_write(0)).unwrap();
         fs::File::options().write(true).open(driver.get_path(file)).unwrap().set_len(100).unwrap();
-        let read =
-            DiskOperation::Read { file, offset: 0, length: BLOCK_SIZE, bypasses_cache: false };
+        let read = DiskOperation::Read {
+            file,
+            offset: 0,
+            length: BLOCK_SIZE,
+            bypasses_cache: false,
+            is_bulk: false,
+        };
         let result = driver.execute_operation(read);
         assert!(matches!(result, Ok(DiskOutput::Data(bytes)) if bytes == build_pattern(0, 100)));
         fs::remove_file(driver.get_path(file)).unwrap();

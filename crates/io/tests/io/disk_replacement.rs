@@ -33,8 +33,13 @@ fn device_read_does_not_return_a_deleted_segment_that_is_still_open() {
         let (driver, file) = (DiskDriver::start(directory, DEFAULT_OPTIONS), build_segment_id(0));
         driver.execute_operation(build_write(0)).unwrap();
         fs::remove_file(driver.get_path(file)).unwrap();
-        let read =
-            DiskOperation::Read { file, offset: 0, length: BLOCK_SIZE, bypasses_cache: true };
+        let read = DiskOperation::Read {
+            file,
+            offset: 0,
+            length: BLOCK_SIZE,
+            bypasses_cache: true,
+            is_bulk: false,
+        };
         assert_eq!(driver.execute_operation(read).err(), Some(DiskError::NotFound));
     }
 }
@@ -65,8 +70,13 @@ fn device_read_and_sync_fail_for_an_open_segment_that_only_another_name_links() 
         let (driver, file) = (DiskDriver::start(directory, DEFAULT_OPTIONS), build_segment_id(0));
         driver.execute_operation(build_write(0)).unwrap();
         fs::rename(driver.get_path(file), driver.get_path(build_segment_id(1))).unwrap();
-        let read =
-            DiskOperation::Read { file, offset: 0, length: BLOCK_SIZE, bypasses_cache: true };
+        let read = DiskOperation::Read {
+            file,
+            offset: 0,
+            length: BLOCK_SIZE,
+            bypasses_cache: true,
+            is_bulk: false,
+        };
         for operation in [read, DiskOperation::Sync { file }] {
             assert_eq!(driver.execute_operation(operation).err(), Some(DiskError::NotFound));
         }

@@ -38,7 +38,7 @@ impl Checkpoint<'_> {
         let partition = Partition { needs_sweep, ..partition.clone() };
         let is_swept = needs_sweep && self.consume_sweep_budget();
         let is_suspect = self.suspect_blocks.range(partition.range.clone()).next().is_some();
-        if is_swept || is_suspect {
+        if is_swept || is_suspect || self.is_defragmenting(&partition.range) {
             return self.write_bases(partition, incoming, !is_suspect).await;
         }
         if incoming.stamps.is_empty() && !incoming.has_range_change {
@@ -273,6 +273,9 @@ impl Checkpoint<'_> {
             }
             if self.is_evacuating {
                 self.relocate_blocks(&mut window.entries).await?;
+            }
+            if kept_count == 0 && self.is_defragmenting(&(range.start..window.end)) {
+                self.defragment_blocks(&mut window).await?;
             }
             builder.add_entries(&window.entries, writer);
             self.usage.borrow_mut().free_slots(&window.garbage.slots);

@@ -157,6 +157,7 @@ impl JournalExtent {
             offset: u64::from(self.first_block) * SLOT_BYTES,
             length: self.block_count as usize * BLOCK_SIZE,
             bypasses_cache: false,
+            is_bulk: false,
         }
     }
 }

@@ -179,8 +179,13 @@ impl<T> Journal<T> {
                 let length = self.marker_contents[number as usize].len();
                 if let Some(version) = self.markers.get_idle_version().filter(|_| length > 0) {
                     let file = get_journal_file(number);
-                    let read =
-                        DiskOperation::Read { file, offset: 0, length, bypasses_cache: true };
+                    let read = DiskOperation::Read {
+                        file,
+                        offset: 0,
+                        length,
+                        bypasses_cache: true,
+                        is_bulk: false,
+                    };
                     let purpose = Purpose::CheckMarkers { token, number, version };
                     return self.jobs.start_job(purpose, vec![read]);
                 }

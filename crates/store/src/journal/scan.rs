@@ -181,8 +181,13 @@ fn read_file(
         // Nothing is given up while the whole disk fails, because it may return. A marker can be the bad sector.
         // Only the first file of each pair exists before format version 6.
         let file = get_journal_file(failed_probe_count as u64 % MARKER_PAIR_COUNT);
-        let probe =
-            DiskOperation::Read { file, offset: 0, length: BLOCK_SIZE, bypasses_cache: true };
+        let probe = DiskOperation::Read {
+            file,
+            offset: 0,
+            length: BLOCK_SIZE,
+            bypasses_cache: true,
+            is_bulk: false,
+        };
         if directory.execute_operation(probe).is_err_and(|error| error != DiskError::NotFound) {
             (retry_count, failed_probe_count) = (0, failed_probe_count + 1);
             if failed_probe_count > READ_RETRY_COUNT {

@@ -150,7 +150,7 @@ impl MemoryDisk {
                 self.directories.entry(key).or_default();
                 return Ok(DiskOutput::Files(self.list_files(key)));
             }
-            DiskOperation::Read { file, offset, length, bypasses_cache } => {
+            DiskOperation::Read { file, offset, length, bypasses_cache, .. } => {
                 let inode = &self.inodes[&self.find_inode(key, file)?];
                 if !inode.is_readable(offset..offset + length as u64) {
                     return Err(DiskError::Device);

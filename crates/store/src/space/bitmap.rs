@@ -53,6 +53,29 @@ impl Bitmap {
         Self(self.0.iter().map(|word| fill_gaps(word.get()).into()).collect())
     }
 
+    /// Returns the set of all offsets below `end`, except the runs of at least `min_length` non-members.
+    pub fn fill_short_gaps(&self, end: u32, min_length: u32) -> Self {
+        let mut filled = Self(vec![u64::MAX.into(); end.div_ceil(64) as usize]);
+        let (mut start, padding) = (0, end..end.next_multiple_of(64));
+        // The last member in each probe rules out every run that starts before it.
+        while start + min_length <= end {
+            match (start..start + min_length).rfind(|offset| self.contains(*offset)) {
+                Some(member) => start = member + 1,
+                None => {
+                    let gap = start..self.find_first(start..end, true);
+                    start = gap.end;
+                    gap.for_each(|offset| filled.remove(offset));
+                }
+            }
+        }
+        padding.for_each(|offset| filled.remove(offset));
+        filled
+    }
+
+    fn contains(&self, offset: u32) -> bool {
+        self.0.get(offset as usize / 64).is_some_and(|word| word.get() >> (offset % 64) & 1 == 1)
+    }
+
     /// The first run of non-members in `range`, cut to `max_length`.
     pub fn find_gap(&self, range: Range<u32>, max_length: u32) -> Option<Range<u32>> {
         let start = self.find_first(range.clone(), false);

@@ -2,6 +2,7 @@
 
 pub mod bitmap;
 pub mod budget;
+pub mod defragmenter;
 pub mod loan;
 pub mod monitor;
 pub mod pages;

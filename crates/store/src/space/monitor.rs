@@ -1,7 +1,7 @@
 //! Charges the store's growth to the disk's budget, and decides when the store is full.
 
 use super::budget::{SpaceBudget, SpaceCharge};
-use super::loan::SpaceLoan;
+use super::loan::{BlockCounts, SpaceLoan};
 use crate::StoreTuning;
 use crate::slot::SLOT_BYTES;
 
@@ -32,8 +32,10 @@ enum Lending {
 /// The borrowed slots that a store may grow to, and that it may keep.
 #[derive(Clone, Copy)]
 pub struct LoanSlots {
-    pub growth_count: u64,
-    pub kept_count: u64,
+    pub growth: BlockCounts,
+    pub kept: BlockCounts,
+    pub has_large_writes: bool,
+    pub is_available: bool,
 }
 
 pub struct SpaceMonitor {
@@ -97,10 +99,14 @@ impl SpaceMonitor {
     }
 
     pub fn get_loan_slots(&self) -> LoanSlots {
-        let get_count = |least| if self.lending >= least { self.loan.get_slot_count() } else { 0 };
+        let get_counts = |least| {
+            if self.lending >= least { self.loan.get_slot_counts() } else { BlockCounts::default() }
+        };
         LoanSlots {
-            growth_count: get_count(Lending::Available),
-            kept_count: get_count(Lending::Frozen),
+            growth: get_counts(Lending::Available),
+            kept: get_counts(Lending::Frozen),
+            is_available: self.lending == Lending::Available,
+            has_large_writes: self.loan.has_large_writes(),
         }
     }
 

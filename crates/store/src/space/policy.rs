@@ -6,7 +6,8 @@ use super::monitor::LoanSlots;
 use super::slots::{Segment, SlotAllocator};
 use crate::StoreTuning;
 
-/// With the index, this keeps a store within 1.25 times its data. A loan raises that to twice.
+/// With the index, this keeps a store within 1.25 times its data. The loan for small writes raises
+/// that to twice, and the one for large writes adds up to the data again.
 const MAX_OVERHEAD_PERCENT: u64 = 24;
 /// A segment with this share of free slots has runs long enough to prefer it to growth.
 const REUSE_PERMILLE: u32 = 750;
@@ -53,22 +54,36 @@ impl<'a> SpacePolicy<'a> {
     /// The next segment to refill, or `None` to append. The `lookahead_count` slots that are allocated
     /// ahead count toward a loan.
     pub fn select_segment(&self, lookahead_count: u64) -> Option<usize> {
+        let needs_long_gaps = self.needs_long_gaps();
         let find_best = |get_permille: fn(&Segment) -> u32, min_permille| {
             self.iter_segments()
                 .filter(|(number, segment)| segment.is_writable() && !self.slots.is_open(*number))
+                .filter(|(_, segment)| !(needs_long_gaps && segment.has_short_gaps))
                 .map(|(number, segment)| (get_permille(segment), Reverse(number)))
                 .max()
                 .filter(|best| best.0 >= min_permille)
                 .map(|best| best.1.0)
         };
-        let borrowed_limit = self.get_limit(self.loan.growth_count).saturating_sub(lookahead_count);
-        let limit =
-            borrowed_limit.max(self.get_limit(0)) + self.tuning.spare_slots.min(self.live_count);
+        let borrowed_limit = self.get_limit(self.loan.growth.small).saturating_sub(lookahead_count);
+        let limit = borrowed_limit.max(self.get_limit(0)) + self.count_reserve_slots();
         if self.is_space_low || self.resident_count >= limit {
             return find_best(get_spare_permille, 10);
         }
         find_best(get_spare_permille, REUSE_PERMILLE)
             .or_else(|| find_best(get_free_permille, REUSE_PERMILLE))
+    }
+
+    /// Whether the store grows rather than fill short gaps.
+    pub fn needs_long_gaps(&self) -> bool {
+        let large_count = self.loan.growth.large.min(self.live_count);
+        let limit = self.get_limit(self.loan.growth.small) + self.count_reserve_slots();
+        self.loan.has_large_writes && large_count > 0 && self.resident_count < limit + large_count
+    }
+
+    /// The slots of rewritten blocks are scattered, so no segment may become empty until all the data has moved.
+    pub fn may_defragment(&self) -> bool {
+        let limit = 3 * self.live_count + 2 * self.count_reserve_slots();
+        self.loan.is_available && !self.is_space_low && self.resident_count < limit
     }
 
     /// How many spare slots to give back to the host.
@@ -78,10 +93,11 @@ impl<'a> SpacePolicy<'a> {
         }
         let reserve = if is_idle { 0 } else { 2 * self.tuning.spare_slots };
         let min_deleted_count = if is_idle { 0 } else { self.tuning.min_segment_slots / 8 };
-        let limit = self.get_limit(self.loan.kept_count);
+        let limit =
+            self.get_limit(self.loan.kept.small) + self.loan.kept.large.min(self.live_count);
         // A busy store whose loan covers the deleted slots is about to overwrite them.
         let deleted_count = Some(self.slots.deleted_count)
-            .filter(|count| is_idle || *count > self.loan.kept_count)
+            .filter(|count| is_idle || *count > self.loan.kept.small)
             .filter(|count| *count >= min_deleted_count.into());
         let excess_count = self.resident_count.saturating_sub(limit + reserve);
         excess_count.max(deleted_count.unwrap_or(0))
@@ -117,6 +133,10 @@ impl<'a> SpacePolicy<'a> {
 
     fn iter_segments(&self) -> impl Iterator<Item = (usize, &'a Segment)> {
         self.slots.segments.iter().enumerate()
+    }
+
+    fn count_reserve_slots(&self) -> u64 {
+        self.tuning.spare_slots.min(self.live_count)
     }
 
     fn get_limit(&self, loan_count: u64) -> u64 {

@@ -54,6 +54,8 @@ pub struct Segment {
     pub is_releasing: bool,
     /// An evacuation left a slot behind, so another one would not empty the segment either.
     pub has_failed_evacuation: bool,
+    /// Most of its free slots are known to be in gaps that are too short for large writes.
+    pub has_short_gaps: bool,
 }
 
 impl Segment {
@@ -148,6 +150,28 @@ impl SlotAllocator {
     ) -> (Slot, u32) {
         let (number, offsets) =
             self.take_gap(max_count).unwrap_or_else(|| self.find_tail(max_count, tuning));
+        self.allocate_offsets(number, offsets, memtable)
+    }
+
+    /// A slot for the running checkpoint that follows the previous one, unless its segment ends.
+    pub fn allocate_tail_slot(&mut self, tuning: &StoreTuning) -> Slot {
+        let (number, offsets) = self.find_tail(1, tuning);
+        self.reserve.request_check();
+        self.allocate_offsets(number, offsets, MemtableKind::Frozen).0
+    }
+
+    /// Whether `slot` has data that no other store shares.
+    pub fn is_exclusive(&self, slot: Slot) -> bool {
+        slot.has_data()
+            && self.segments.get(slot.file_number()).is_some_and(|segment| !segment.is_shared)
+    }
+
+    fn allocate_offsets(
+        &mut self,
+        number: usize,
+        offsets: Range<u32>,
+        memtable: MemtableKind,
+    ) -> (Slot, u32) {
         let count = offsets.len() as u32;
         self.mark_allocated(number, offsets.clone(), memtable);
         self.selection_countdown = self.selection_countdown.saturating_sub(count);
@@ -223,6 +247,7 @@ impl SlotAllocator {
     /// Frees the slots of segment `number` that neither `usage` nor the active memtable has.
     pub fn commit_usage(&mut self, number: usize, usage: &SegmentUsage) {
         let segment = self.extend_segment(number, usage.used_end);
+        segment.has_short_gaps &= usage.used_count >= segment.committed.used_count;
         segment.committed = usage.clone();
         segment.frozen = Allocations::default();
         self.selection_countdown = 0;
@@ -292,23 +317,30 @@ impl SlotAllocator {
         self.selection_countdown = 0;
     }
 
-    fn open_segment(&mut self, number: usize, committed: Bitmap) {
-        let segment = &self.segments[number];
-        if segment.is_writable() {
-            let mut busy = segment.add_allocations(committed);
-            let count_free = |busy: &Bitmap| segment.length - busy.count_members();
-            // A single free slot costs a whole disk request, so it waits for a neighbor to be
-            // freed, unless such slots are most of the free space.
-            let filled = busy.fill_single_gaps();
-            if 2 * count_free(&filled) >= count_free(&busy) {
-                busy = filled;
-            }
-            let free_count = count_free(&busy);
-            let remaining = 0..segment.length;
-            self.open.push_back(OpenSegment { number, busy, remaining, free_count });
-            self.reserve.request_check();
-        }
+    /// With `min_gap_length`, it opens only the gaps of that length, and none unless they are most of the free space.
+    fn open_segment(&mut self, number: usize, committed: Bitmap, min_gap_length: Option<u32>) {
         self.selection_countdown = 0;
+        let segment = &mut self.segments[number];
+        if !segment.is_writable() {
+            return;
+        }
+        let (mut busy, length) = (segment.add_allocations(committed), segment.length);
+        let count_free = |busy: &Bitmap| length - busy.count_members();
+        // A single free slot costs a whole disk request, so it waits for a neighbor to be
+        // freed, unless such slots are most of the free space.
+        let filled = match min_gap_length {
+            Some(min_length) => busy.fill_short_gaps(length, min_length),
+            None => busy.fill_single_gaps(),
+        };
+        if 2 * count_free(&filled) >= count_free(&busy) {
+            busy = filled;
+        } else if min_gap_length.is_some() {
+            segment.has_short_gaps = true;
+            return;
+        }
+        let free_count = count_free(&busy);
+        self.open.push_back(OpenSegment { number, busy, remaining: 0..length, free_count });
+        self.reserve.request_check();
     }
 
     fn take_gap(&mut self, max_count: u32) -> Option<(usize, Range<u32>)> {
@@ -368,7 +400,12 @@ pub async fn read_bitmap(
 pub async fn prefetch_segment(context: &Context, number: usize) -> Result<()> {
     let usage = context.slots.borrow().segments[number].committed.clone();
     if let Some(committed) = read_bitmap(context, &usage, ReadPolicy::Query).await? {
-        context.slots.borrow_mut().open_segment(number, committed);
+        let needs_long_gaps = context.evaluate_space_policy(|policy| policy.needs_long_gaps());
+        let min_gap_length = needs_long_gaps.then_some(context.tuning.extent_blocks);
+        context.slots.borrow_mut().open_segment(number, committed, min_gap_length);
+        if needs_long_gaps {
+            context.scheduler.charge_work(1000 + usage.used_end as usize / 4).await;
+        }
     }
     Ok(())
 }
@@ -381,7 +418,7 @@ mod tests {
     fn reserve_of_a_segment_with_gaps_and_a_tail_needs_one_allocation() {
         let (mut allocator, tuning) = (SlotAllocator::default(), StoreTuning::default());
         allocator.extend_segment(0, 8);
-        allocator.open_segment(0, Bitmap::from_bytes(&[0b0000_1111]));
+        allocator.open_segment(0, Bitmap::from_bytes(&[0b0000_1111]), None);
         allocator.extend_segment(0, 64);
         let (number, offsets) = allocator.find_unallocated(32, &tuning).unwrap();
         allocator.segments[number].record_allocation(offsets);
@@ -394,7 +431,7 @@ mod tests {
         {
             let mut allocator = SlotAllocator::default();
             allocator.extend_segment(0, 8);
-            allocator.open_segment(0, Bitmap::from_bytes(&[used_bits]));
+            allocator.open_segment(0, Bitmap::from_bytes(&[used_bits]), None);
             let gaps = std::iter::from_fn(|| allocator.take_gap(8));
             assert_eq!(gaps.flat_map(|gap| gap.1).collect::<Vec<_>>(), expected_offsets);
         }

@@ -61,6 +61,16 @@ fn measure_index_reads(driver: &mut Driver, size_bytes: u64) -> f64 {
     driver.io_counts[FileKind::Index as usize].read_count as f64 / 2000.0
 }
 
+/// The disk requests of 1 MiB reads of the blocks below `size_bytes`.
+fn count_scan_requests(driver: &mut Driver, size_bytes: u64) -> u64 {
+    driver.io_counts = Default::default();
+    for start in (0..size_bytes / BLOCK_BYTES).step_by(256) {
+        let contents = driver.read_blocks(start..start + 256);
+        assert!(contents.iter().all(|content| matches!(content, Some(Content::Data(_)))));
+    }
+    driver.io_counts[FileKind::Segment as usize].read_count
+}
+
 /// The same after a process crash, with an empty cache.
 fn reopen_store(driver: Driver, budget_bytes: u64) -> Driver {
     Driver::open(
@@ -146,6 +156,46 @@ fn borrowed_space_lengthens_runs_and_returns_after_a_rest_or_when_the_disk_fills
         driver.run_for(Duration::from_secs(if is_recalled { 1 } else { 600 }));
         assert!(driver.disk.get_used_bytes() <= 160 * MIB);
     }
+}
+
+#[test]
+fn large_writes_borrow_empty_extents_of_an_aged_store_and_return_the_space() {
+    for (available_bytes, expected_requests) in [(GIB / 2, 10_000..32_768), (2 * GIB, 128..1000)] {
+        let (mut driver, _) = overwrite_on_disk(available_bytes);
+        write_sequentially(&mut driver, 128 * MIB);
+        assert!(driver.disk.get_used_bytes() <= (3 * 128 + 16) * MIB);
+        let request_count = count_scan_requests(&mut driver, 128 * MIB);
+        assert!(expected_requests.contains(&request_count), "{request_count} requests");
+        driver.wait_until_idle();
+        assert!(driver.disk.get_used_bytes() <= 160 * MIB);
+    }
+}
+
+#[test]
+fn scanned_data_is_defragmented_while_the_load_is_low_and_at_most_twice_for_each_scan() {
+    let (mut driver, _) = overwrite_on_disk(2 * GIB);
+    let count_rewritten_bytes = |driver: &mut Driver| {
+        driver.io_counts = Default::default();
+        driver.run_for(Duration::from_secs(60));
+        driver.io_counts[FileKind::Segment as usize].written_bytes
+    };
+    assert_eq!(count_rewritten_bytes(&mut driver), 0);
+    let expected_entries = driver.scan_all();
+    for _ in 0..3 {
+        assert!(count_scan_requests(&mut driver, 128 * MIB) > 30_000);
+        driver.run_for(driver.options.tuning.space_check_interval * 3 / 4);
+        driver.now += driver.options.tuning.space_check_interval / 4;
+    }
+    assert_eq!(count_rewritten_bytes(&mut driver), 128 * MIB);
+    assert_eq!(driver.scan_all(), expected_entries);
+    assert!(driver.disk.get_used_bytes() < 132 * MIB);
+    for is_rewritten in [true, false] {
+        write_randomly(&mut driver, 128 * MIB, 64 * MIB, |_| {});
+        assert_eq!(count_rewritten_bytes(&mut driver) > 0, is_rewritten);
+    }
+    count_scan_requests(&mut driver, 128 * MIB);
+    count_rewritten_bytes(&mut driver);
+    assert!(count_scan_requests(&mut driver, 128 * MIB) < 400);
 }
 
 #[test]
