@@ -21,8 +21,7 @@ The manager must know what a move frees.
 A move that only evens out loads must free 90% of what it adds. A move off a filling disk must free 10%, and the replica that frees most goes first. The same 50 clones then
 took 224 MiB at first and 192 MiB after two minutes, with no move. Each of the two runs was made once.
 
-The figure is new in protocol 6. A node of release 0.5.0 reports 0, so its clones still move until it and their controllers are upgraded. A drain or a repair still gives a clone
-[a full copy](bugs/rebuild-multiplies-clone-space.md), and the clones of one image still all stay on its disks.
+The figure is new in protocol 6. A node of release 0.5.0 reports 0, so its clones still move until it and their controllers are upgraded. [Bases](golden-images.md) later let clones move without a copy.
 
 ## Which replica moves
 

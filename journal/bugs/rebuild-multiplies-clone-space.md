@@ -6,7 +6,6 @@
 
 **Cause.** Clones share files through hard links on one disk, and a rebuild copies one volume's blocks.
 
-**Open.** No fix was attempted. The target would have to clone its own copy of the snapshot first.
+**Fix.** The clones of a snapshot have a [base](../golden-images.md). It is copied to the target disk once, and each clone's rebuild starts from it.
 
-**Test.** `scripts/known_bugs/rebuild_multiplies_clone_space.py` is expected to fail. It shows the growth, from 18 to 92 MiB
-with four clones, and fills no disk.
+**Test.** `drained_clones_share_one_copy_of_their_base_on_the_new_node`. In release 0.5.0, such a drain grew the data from 18 to 92 MiB.

@@ -1,6 +1,7 @@
 //! The administrator's client.
 
 mod backups;
+mod images;
 mod schedules;
 
 use std::path::Path;

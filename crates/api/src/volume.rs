@@ -28,8 +28,12 @@ pub enum FailureDomain {
 #[serde(deny_unknown_fields)]
 pub struct CreateVolumeRequest {
     pub name: String,
-    /// Rounded up to a multiple of 4 KiB.
+    /// Rounded up to a multiple of 4 KiB. With `image`, the default is the size of that image.
+    #[serde(default)]
     pub size_bytes: u64,
+    /// The volume starts with the contents of this image, and shares its blocks.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub image: Option<String>,
     pub replica_count: Option<u8>,
     /// Writes wait while fewer replicas are healthy. The default is 1.
     pub min_replica_count: Option<u8>,
@@ -162,6 +166,9 @@ pub struct VolumeInfo {
     #[serde(default)]
     pub min_replica_count: u8,
     pub shard_count: u16,
+    /// The image that the volume was created from, until that is deleted.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub image: Option<String>,
     pub snapshot_count: usize,
     pub io_timeout_ms: u64,
     pub failure_domain: FailureDomain,

@@ -98,6 +98,8 @@ define_random_id! {
     BackupId;
     /// Names a running backup, whose id it equals, or a running restore.
     JobId;
+    /// Names the immutable contents of a cloned snapshot, wherever they are stored.
+    BaseId;
 }
 
 define_counter! {

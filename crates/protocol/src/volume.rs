@@ -47,7 +47,7 @@ pub struct VolumeSpec {
     /// Present while `intent` creates a snapshot of a running group. From feature level 6 on.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub group_step: Option<crate::GroupStep>,
-    /// `intent` is the clone of a volume that has been deleted since, so its contents do not matter.
+    /// `intent` is the clone of a volume that has been deleted since, or a seed that no replica awaits, so its contents do not matter.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_clone_deleted: bool,
     /// While this exceeds [`crate::Membership::salvage_count`], a takeover accepts data loss and starts

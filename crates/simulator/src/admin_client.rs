@@ -47,8 +47,13 @@ pub type AdminResult = Result<Option<VerifyReport>, ApiError>;
 /// The volumes that exist, each with its snapshots by name.
 pub(crate) type Inventory = BTreeMap<VolumeId, BTreeMap<String, SnapshotId>>;
 
+/// Only the manager chooses ids that large.
+pub(crate) fn is_base_volume(volume: VolumeId) -> bool {
+    volume.0 > u64::MAX.into()
+}
+
 fn get_volume_name(volume: VolumeId) -> String {
-    format!("volume-{}", volume.0)
+    if is_base_volume(volume) { format!("base-{volume}") } else { format!("volume-{}", volume.0) }
 }
 
 impl AdminRequest {
@@ -223,8 +228,7 @@ impl AdminClient {
         {
             let mut members = Vec::new();
             for (volume, creation) in attempt.snapshot_creations {
-                // A snapshot has the id of the intent that created it.
-                let id = SnapshotId(cluster.get_membership(volume).completed_intent.0);
+                let id = get_snapshot_id(cluster, volume, name);
                 let snapshot = result.is_ok().then_some(id);
                 cluster.get_checkers().history.model.end_snapshot(volume, creation, snapshot);
                 inventory.entry(volume).or_default().extend(snapshot.map(|id| (name.clone(), id)));
@@ -238,6 +242,15 @@ impl AdminClient {
         (self.attempt, self.last_result) = (None, Some(result));
         Ok(())
     }
+}
+
+/// A snapshot has the id of the intent that created it. The deletion of a failed group's snapshot may follow that.
+fn get_snapshot_id(cluster: &Cluster, volume: VolumeId, name: &str) -> SnapshotId {
+    let recorded_id = cluster.get_metadata().get(&format!("volumes/{volume}")).and_then(|record| {
+        let (prefix, _) = record.split_once(&format!(",\"name\":\"{name}\""))?;
+        prefix.rsplit_once("\"id\":")?.1.parse().ok()
+    });
+    SnapshotId(recorded_id.unwrap_or(cluster.get_membership(volume).completed_intent.0))
 }
 
 fn begin_request(cluster: &mut Cluster, request: &AdminRequest) -> Attempt {
@@ -270,11 +283,9 @@ impl Cluster {
     /// Tells the checkers of a clone. Call it before requesting one through [`Self::call_manager`].
     pub fn register_clone(&mut self, source: VolumeId, id: VolumeId) {
         let checkers = self.get_checkers();
-        checkers.register_volume(id, checkers.observations.get_shard_count(source));
+        checkers.register_clone(source, id);
         let min_replica_count = checkers.observations.get_min_replica_count(source);
         checkers.observations.set_min_replica_count(id, min_replica_count);
-        checkers.unreadable.register_clone(source, id);
-        checkers.losses.register_clone(source, id);
     }
 }
 
@@ -282,6 +293,7 @@ fn record_success(cluster: &mut Cluster, inventory: &mut Inventory, request: &Ad
     let checkers = cluster.get_checkers();
     match request {
         AdminRequest::CreateVolume(id, _) => drop(inventory.insert(*id, BTreeMap::new())),
+        AdminRequest::Volume(id, VolumeAction::Delete) => drop(inventory.remove(id)),
         AdminRequest::Snapshot(volume, name, SnapshotAction::Delete) => {
             inventory.entry(*volume).or_default().remove(name);
         }
@@ -290,7 +302,7 @@ fn record_success(cluster: &mut Cluster, inventory: &mut Inventory, request: &Ad
         }
         AdminRequest::Snapshot(source, name, SnapshotAction::Clone { id, .. }) => {
             checkers.history.model.record_clone(*source, inventory[source][name], *id);
-            checkers.losses.record_clone(*source, *id);
+            checkers.losses.inherit_allowances(*id);
             inventory.insert(*id, BTreeMap::new());
         }
         _ => {}

@@ -7,7 +7,7 @@ use pipevol_protocol::{Frame, ProtocolVersion};
 use crate::message::{Message, NodeId, Route};
 
 /// For each node that still runs the previous release, the number of its starts until it is upgraded.
-/// Such a node runs this release's code, and only its links differ.
+/// Such a node runs this release's code, and only its links and its stated feature level differ.
 #[derive(Clone, Debug, Default)]
 pub struct OldNodes(pub BTreeMap<NodeId, u32>);
 

@@ -1,6 +1,7 @@
 //! The memory budget of a process. Stores reserve what they cannot drop (memtables and partition
 //! tables), and cached index objects fill the remainder.
 
+use std::cell::RefCell;
 use std::collections::{HashMap, VecDeque};
 use std::fmt;
 use std::sync::atomic::AtomicU64;
@@ -20,7 +21,10 @@ const OBJECT_OVERHEAD_BYTES: u64 = 192;
 /// descriptor therefore survives this many eviction passes, and any other object one. See `journal/cold-index.md`.
 const DESCRIPTOR_PASS_COUNT: u8 = 16;
 
-/// A client's id and the first slot of an object.
+/// Set in the owner of a shared file, and in no client's id.
+const SHARED_OWNER_FLAG: u64 = 1 << 63;
+
+/// The owner of an object's file, and the object's first slot.
 type Key = (u64, Slot);
 
 struct CachedObject {
@@ -137,12 +141,28 @@ impl fmt::Debug for IndexCache {
 pub(crate) struct CacheClient {
     shared: Arc<Shared>,
     id: u64,
+    /// By the number of an index file. Each file beyond the end is owned by `id`.
+    file_owners: RefCell<Vec<u64>>,
 }
 
 impl CacheClient {
     pub fn new(IndexCache(shared): IndexCache) -> Self {
         shared.client_count.fetch_add(1, Relaxed);
-        Self { id: shared.next_client_id.fetch_add(1, Relaxed), shared }
+        let id = shared.next_client_id.fetch_add(1, Relaxed);
+        Self { id, shared, file_owners: RefCell::default() }
+    }
+
+    /// Lets the stores that link the immutable index file `number` share its cached objects. They must also have
+    /// the same [`crate::disk::FileInfo::identity`], because a tenant could forge the checksum of an object.
+    pub fn set_shared_file(&self, number: usize, identity: Option<u64>) {
+        let owners = &mut *self.file_owners.borrow_mut();
+        owners.resize(owners.len().max(number + 1), self.id);
+        owners[number] = identity.map_or(self.id, |identity| identity | SHARED_OWNER_FLAG);
+    }
+
+    fn lock_object(&self, slot: Slot) -> (Key, MutexGuard<'_, Stripe>) {
+        let owner = self.file_owners.borrow().get(slot.file_number()).copied().unwrap_or(self.id);
+        ((owner, slot), self.shared.lock_stripe(owner.wrapping_add(slot.0.into())))
     }
 
     pub fn get_object(&self, slot: Slot, checksum: Checksum) -> Option<Bytes> {
@@ -156,8 +176,8 @@ impl CacheClient {
         checksum: Checksum,
         inspect: impl FnOnce(&Bytes) -> Option<T>,
     ) -> Option<T> {
-        let mut stripe = self.shared.lock_stripe(self.id + u64::from(slot.0));
-        let object = stripe.objects.get_mut(&(self.id, slot))?;
+        let (key, mut stripe) = self.lock_object(slot);
+        let object = stripe.objects.get_mut(&key)?;
         object.record_use();
         (object.checksum == checksum).then_some(&object.payload).and_then(inspect)
     }
@@ -170,11 +190,11 @@ impl CacheClient {
         payload: Bytes,
     ) {
         let object = CachedObject::new(structure, checksum, payload);
-        let mut stripe = self.shared.lock_stripe(self.id + u64::from(slot.0));
+        let (key, mut stripe) = self.lock_object(slot);
         stripe.size_bytes += object.get_memory_bytes();
-        match stripe.objects.insert((self.id, slot), object) {
+        match stripe.objects.insert(key, object) {
             Some(replaced) => stripe.size_bytes -= replaced.get_memory_bytes(),
-            None => stripe.eviction_order.push_back((self.id, slot)),
+            None => stripe.eviction_order.push_back(key),
         }
         stripe.evict_down_to(self.shared.get_stripe_limit_bytes());
     }

@@ -218,6 +218,8 @@ pub struct FileInfo {
     pub size_bytes: u64,
     pub allocated_bytes: u64,
     pub link_count: u64,
+    /// Equal for the links of one file, and different for any other file that exists on this host.
+    pub identity: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

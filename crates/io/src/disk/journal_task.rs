@@ -74,7 +74,7 @@ impl BlockingDirectory for StoreFiles {
             // One damaged inode must not hide the other files. The scan reads a file of unknown size to its end.
             let status = directory.stat_file(Path::new(JOURNAL_DIRECTORY_NAME).join(name));
             let size_bytes = status.map_or(u64::MAX, |status| status.st_size as u64);
-            Some(FileInfo { file, size_bytes, allocated_bytes: 0, link_count: 1 })
+            Some(FileInfo { file, size_bytes, allocated_bytes: 0, link_count: 1, identity: 0 })
         };
         Ok(names
             .map_err(|error| convert_error(&error))?

@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 
 use foldhash::HashMap;
 use pipevol_files::{DirectoryHandle, InodeId};
-use pipevol_protocol::{ShardKey, VolumeId};
+use pipevol_protocol::{Checksum, ShardKey, VolumeId};
 use pipevol_store::disk::{DiskOperation, DiskOutput, FileId, FileInfo};
 use rustix::fs::{AtFlags, OFlags, linkat};
 
@@ -222,11 +222,17 @@ pub(super) fn list_store_directory(
             continue;
         };
         let status = ignore_not_found(root.stat_file(path.as_ref().join(name)))?;
-        files.extend(status.map(|status| FileInfo {
-            file,
-            size_bytes: status.st_size as u64,
-            allocated_bytes: status.st_blocks as u64 * STAT_BLOCK_BYTES,
-            link_count: status.st_nlink as _,
+        files.extend(status.map(|status| {
+            FileInfo {
+                file,
+                size_bytes: status.st_size as u64,
+                allocated_bytes: status.st_blocks as u64 * STAT_BLOCK_BYTES,
+                link_count: status.st_nlink as _,
+                identity: Checksum::compute(
+                    [status.st_dev, status.st_ino].map(u64::to_le_bytes).as_flattened(),
+                )
+                .0,
+            }
         }));
     }
     files.sort_unstable_by_key(|info| info.file);

@@ -1,7 +1,7 @@
 //! What a node is told to do.
 
 use pipevol_api::{ApiError, Assignments, AssignmentsVersion, NodeIdentity, VolumeAssignment};
-use pipevol_protocol::{GroupStep, ReplicaSpec, View, VolumeSpec};
+use pipevol_protocol::{GroupStep, IntentAction, ReplicaSpec, View, VolumeSpec};
 
 use super::backups::Backups;
 use super::cluster::Cluster;
@@ -70,7 +70,7 @@ fn build_spec(
     record: &VolumeRecord,
     group_step: Option<GroupStep>,
 ) -> VolumeSpec {
-    let replicas = record.iter_disks().map(|disk| {
+    let replicas = record.iter_disks().filter(|disk| !record.awaits_seed(*disk)).map(|disk| {
         let node = &cluster.get_disk_node(disk).record;
         let directive = repair::get_directive(cluster, record, disk);
         ReplicaSpec {
@@ -101,8 +101,11 @@ fn build_spec(
             .clone(),
         intent: record.intents.front().copied(),
         group_step,
-        is_clone_deleted: record.intents.front().is_some_and(|intent| {
-            intent.action.get_clone().is_some_and(|id| !cluster.volumes.contains_key(&id))
+        is_clone_deleted: record.intents.front().is_some_and(|intent| match intent.action {
+            IntentAction::Seed { volume, disk } => {
+                cluster.volumes.find_record(volume).is_none_or(|record| !record.awaits_seed(disk))
+            }
+            action => action.get_clone().is_some_and(|id| !cluster.volumes.contains_key(&id)),
         }),
         salvage_candidates: cluster.volumes[&record.id].salvage_candidates.clone(),
         salvaged_export: cluster.volumes[&record.id].salvaged_export,

@@ -7,6 +7,7 @@ use pipevol_protocol::{DiskId, VolumeId};
 
 use super::event_log::EventLog;
 use super::feature_gate::FeatureGate;
+use super::images::Images;
 use super::nodes::{Disks, Node, Nodes};
 use super::placement::Placement;
 use super::recovery::Recovery;
@@ -31,6 +32,7 @@ pub struct Cluster {
     pub placement: Placement,
     pub repair: Repair,
     pub slowness: Slowness,
+    pub images: Images,
     pub tombstones: Tombstones,
     pub recovery: Recovery,
     pub feature_gate: FeatureGate,
@@ -49,6 +51,7 @@ impl Cluster {
             placement: Placement::default(),
             repair: Repair::new(now),
             slowness: Slowness::default(),
+            images: Images::default(),
             tombstones: Tombstones::default(),
             recovery: Recovery::default(),
             feature_gate: FeatureGate::default(),

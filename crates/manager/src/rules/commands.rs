@@ -7,14 +7,15 @@ use std::time::Instant;
 use pipevol_api::{
     AcceptLossRequest, ApiError, AttachRequest, Attachment, CreateGroupRequest,
     CreateVolumeRequest, DiskInfo, DrainProgress, ErrorCode, Event, EventKind, FaultSettings,
-    MaintenanceRequest, NodeInfo, REQUEST_ID_HEADER, RecoverRequest, RecoveryPlan, RunResult,
-    ScheduleInfo, ScheduleSpec, SnapshotInfo, UpdateVolumeRequest, VolumeInfo,
+    ImageInfo, MaintenanceRequest, NodeInfo, REQUEST_ID_HEADER, RecoverRequest, RecoveryPlan,
+    RunResult, ScheduleInfo, ScheduleSpec, SnapshotInfo, UpdateVolumeRequest, VolumeInfo,
 };
 use pipevol_protocol::VolumeId;
 use serde::Serialize;
 use serde_json::Value;
 
 use super::command_results;
+use super::images::{self, ImageAction};
 use super::manager::Manager;
 use super::nodes::{self};
 use super::recovery::{self};
@@ -49,6 +50,10 @@ pub enum Operation {
     Schedule {
         schedule: String,
         action: ScheduleAction,
+    },
+    Image {
+        image: String,
+        action: ImageAction,
     },
     Node {
         node: String,
@@ -131,6 +136,7 @@ pub enum Outcome {
     Run(RunResult),
     Node(NodeInfo),
     Disk(DiskInfo),
+    Image(ImageInfo),
     Drain(DrainProgress),
     Recovery(RecoveryPlan),
 }
@@ -158,6 +164,7 @@ impl fmt::Display for Operation {
                 (format!("schedule {schedule}"), serde_json::json!(action))
             }
             Self::Node { node, action } => (format!("node {node}"), serde_json::json!(action)),
+            Self::Image { image, action } => (format!("image {image}"), serde_json::json!(action)),
             Self::Disk { node, path, action } => {
                 (format!("disk {path:?} on node {node}"), serde_json::json!(action))
             }
@@ -210,6 +217,7 @@ impl Manager {
                 (None, Some(node.clone()))
             }
             Operation::CreateSnapshotGroup(_)
+            | Operation::Image { .. }
             | Operation::Schedule { .. }
             | Operation::RecoverMetadata(_) => (None, None),
         };
@@ -234,6 +242,7 @@ impl Manager {
         self.cluster.require_warmed_up()?;
         match operation {
             Operation::CreateVolume { request, .. } => {
+                images::require_unfailed_clone(&self.cluster, request)?;
                 volumes::get_creation_outcome(&self.cluster, now, &request.name)
             }
             Operation::Volume { volume, action } => {
@@ -251,6 +260,9 @@ impl Manager {
             }
             Operation::Node { node, action } => {
                 nodes::get_node_outcome(&self.cluster, now, node, action)
+            }
+            Operation::Image { image, action } => {
+                images::get_image_outcome(&self.cluster, now, image, action)
             }
             Operation::Disk { node, path, action } => {
                 nodes::get_disk_outcome(&self.cluster, node, path, *action)
@@ -296,6 +308,9 @@ impl Manager {
             ),
             Operation::Node { node, action } => {
                 nodes::execute_node_action(&mut self.cluster, now, node, action)
+            }
+            Operation::Image { image, action } => {
+                images::execute_image_action(&mut self.cluster, now, image, action)
             }
             Operation::Disk { node, path, action } => {
                 nodes::execute_disk_action(&mut self.cluster, now, node, path, *action)

@@ -13,9 +13,9 @@ use pipevol_protocol::{View, VolumeState};
 use super::cluster::Cluster;
 use super::feature_gate::find_level_obstacle;
 use super::nodes::{self, Node};
-use super::records::NodeMode;
-use super::stages;
+use super::records::{NodeMode, VolumeRecord};
 use super::volumes::{self, Volume};
+use super::{images, stages};
 
 #[derive(Clone, Debug)]
 pub struct Page<T> {
@@ -42,8 +42,21 @@ pub fn get_volume(cluster: &Cluster, name: &str) -> Result<VolumeInfo, ApiError>
 }
 
 pub fn list_volumes(cluster: &Cluster, query: &PageQuery) -> Page<VolumeInfo> {
+    list_matching_volumes(cluster, query, |record| !record.is_base_volume())
+}
+
+pub fn list_base_volumes(cluster: &Cluster, query: &PageQuery) -> Page<VolumeInfo> {
+    list_matching_volumes(cluster, query, VolumeRecord::is_base_volume)
+}
+
+fn list_matching_volumes(
+    cluster: &Cluster,
+    query: &PageQuery,
+    is_listed: fn(&VolumeRecord) -> bool,
+) -> Page<VolumeInfo> {
     build_page(cluster.volumes.get_ids_by_name(), query, |id| {
-        Some(describe_volume(cluster, &cluster.volumes[id]))
+        let volume = &cluster.volumes[id];
+        is_listed(&volume.record).then(|| describe_volume(cluster, volume))
     })
 }
 
@@ -100,6 +113,8 @@ pub fn get_status(cluster: &Cluster) -> ClusterStatus {
     }
     for volume in cluster.volumes.values() {
         match volumes::get_volume_state(cluster, volume) {
+            // A base volume counts only while it needs attention.
+            VolumeState::Healthy if volume.record.is_base_volume() => {}
             VolumeState::Healthy => status.volumes.healthy += 1,
             VolumeState::Degraded => status.volumes.degraded += 1,
             VolumeState::Unavailable => status.volumes.unavailable += 1,
@@ -142,6 +157,7 @@ pub fn describe_volume(cluster: &Cluster, volume: &Volume) -> VolumeInfo {
         replica_count: record.replica_count,
         min_replica_count: record.min_replica_count,
         shard_count: record.shard_count,
+        image: images::find_image_name(cluster, record),
         snapshot_count: record.snapshots.len(),
         io_timeout_ms: record.io_timeout_ms,
         failure_domain: record.failure_domain,

@@ -6,9 +6,9 @@ use std::time::{Duration, Instant};
 
 use pipevol_api::{
     ApiError, Assignments, AssignmentsVersion, ClusterStatus, DiffPage, DiffQuery, DrainProgress,
-    Event, EventKind, EventQuery, Heartbeat, JoinRequest, JoinScope, NodeIdentity, NodeInfo,
-    PageQuery, RecoveryPlan, Registration, ReplicaDeletion, SlowResource, SnapshotInfo, StageInfo,
-    StopCheck, StopQuery, VolumeInfo, VolumeStatistics,
+    Event, EventKind, EventQuery, Heartbeat, ImageInfo, JoinRequest, JoinScope, NodeIdentity,
+    NodeInfo, PageQuery, RecoveryPlan, Registration, ReplicaDeletion, SlowResource, SnapshotInfo,
+    StageInfo, StopCheck, StopQuery, VolumeInfo, VolumeStatistics,
 };
 use pipevol_protocol::{CommitOutcome, CommitRequest, VerifyReport};
 
@@ -25,8 +25,8 @@ use super::snapshot_groups::SnapshotGroups;
 use super::term::{ManagerOptions, SWEEP_INTERVAL};
 use super::write_queue::WriteBatch;
 use super::{
-    assignments, command_results, event_log, feature_gate, placement, recovery, repair, slowness,
-    stages, stop_check, tombstones, volumes, warm_up,
+    assignments, command_results, event_log, feature_gate, images, placement, recovery, repair,
+    slowness, stages, stop_check, tombstones, volumes, warm_up,
 };
 
 /// The state of the cluster during one term of leadership.
@@ -125,6 +125,9 @@ impl Manager {
             self.run_sweep(now, delay);
         }
         repair::run_scheduling_pass(&mut self.cluster, now);
+        if !self.cluster.warm_up.is_active() {
+            images::advance_seeds(&mut self.cluster, now);
+        }
     }
 
     /// Runs the checks that depend only on time. `delay` is how late they run.
@@ -141,6 +144,7 @@ impl Manager {
             slowness::update_marks(&mut self.cluster, now);
             nodes::mark_unconfigured_disks_lost(&mut self.cluster, now);
             repair::sweep_tombstones(&mut self.cluster, now);
+            images::sweep_bases(&mut self.cluster, now);
             repair::relieve_filling_disks(&mut self.cluster, now);
             repair::rebalance_replicas(&mut self.cluster, now);
             self.backups.sweep_jobs(&mut self.cluster, now);
@@ -202,6 +206,19 @@ impl Manager {
 
     pub fn list_volumes(&self, query: &PageQuery) -> Page<VolumeInfo> {
         descriptions::list_volumes(&self.cluster, query)
+    }
+
+    /// The internal volumes, which [`Self::list_volumes`] omits.
+    pub fn list_base_volumes(&self, query: &PageQuery) -> Page<VolumeInfo> {
+        descriptions::list_base_volumes(&self.cluster, query)
+    }
+
+    pub fn get_image(&self, name: &str) -> Result<ImageInfo, ApiError> {
+        images::get_image(&self.cluster, name)
+    }
+
+    pub fn list_images(&self, query: &PageQuery) -> Page<ImageInfo> {
+        images::list_images(&self.cluster, query)
     }
 
     pub fn get_volume_statistics(

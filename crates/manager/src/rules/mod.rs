@@ -10,6 +10,7 @@
 //! | `placement` | The order of disks and controller nodes by load |
 //! | `repair` | The repair queue, rebuild admissions, grace periods and space reservations |
 //! | `slowness` | The marks of slow disks and nodes, and the limit on slow evictions |
+//! | `images` | Which volumes hold and share each base, and the replicas that await a seed |
 //! | `tombstones` | The orders to delete stores |
 //! | `recovery` | The nodes' evidence, and the volumes in recovery mode |
 //! | `feature_gate` | The feature level, which holds back what an older node would drop or misread |
@@ -25,6 +26,7 @@ mod commands;
 mod descriptions;
 mod event_log;
 mod feature_gate;
+mod images;
 mod manager;
 mod migration;
 mod nodes;
@@ -52,6 +54,7 @@ pub use self::commands::{
 };
 pub use self::descriptions::Page;
 pub use self::feature_gate::FEATURE_LEVEL_KEY;
+pub use self::images::ImageAction;
 pub use self::manager::Manager;
 pub use self::nodes::SessionId;
 pub use self::records::{

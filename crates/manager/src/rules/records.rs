@@ -9,14 +9,15 @@ use pipevol_api::{
     RestartOrder, VolumeLimits,
 };
 use pipevol_protocol::{
-    CatalogChange, DiskId, ExportId, Intent, IntentAction, IntentId, Membership, RecordStamp,
-    Revision, SnapshotId, View, VolumeDescription, VolumeId,
+    BaseId, CatalogChange, DiskId, ExportId, Intent, IntentAction, IntentId, Membership,
+    RecordStamp, Revision, SnapshotId, View, VolumeDescription, VolumeId,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::backups::{JobRecord, TargetRecord};
 use super::feature_gate::{FEATURE_LEVEL_KEY, FeatureLevelRecord};
+use super::images::BaseContents;
 use super::migration::migrate_records;
 use super::schedules::ScheduleRecord;
 use super::volumes::ExportPortRecord;
@@ -211,7 +212,7 @@ impl RecoveryRecord {
 
 /// Increases with each volume that a cluster creates, even if a manager's clock goes back.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) struct CreationOrder {
+pub struct CreationOrder {
     pub term: u64,
     pub write_count: u64,
 }
@@ -262,6 +263,12 @@ pub(super) struct VolumeRecord {
     pub refused_revision: Option<Revision>,
     /// The source of a clone whose stores do not exist yet. It has no replicas until they do.
     pub clone_source: Option<VolumeId>,
+    /// The base that the volume was cloned from, or that it holds.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub base: Option<BaseId>,
+    /// Present if it holds that base.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub base_contents: Option<BaseContents>,
     pub exports: Vec<ExportRecord>,
     /// [`Self::get_first_export`], while the head has no export because a recovery has removed it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -306,11 +313,14 @@ pub(super) struct ReplicaRecord {
     /// It was placed without a store, and no rebuild has been admitted since, so it cannot have joined.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_queued: bool,
+    /// It is queued, and hidden from the controller, whose `Open` would create an empty store in place of the seed.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub awaits_seed: bool,
 }
 
 impl ReplicaRecord {
     pub fn new(disk: DiskId) -> Self {
-        Self { disk, is_moving: false, is_queued: false }
+        Self { disk, is_moving: false, is_queued: false, awaits_seed: false }
     }
 }
 
@@ -393,6 +403,16 @@ impl VolumeRecord {
     /// See [`ReplicaRecord::is_queued`].
     pub fn is_replica_queued(&self, disk: DiskId) -> bool {
         self.replicas.iter().any(|replica| replica.disk == disk && replica.is_queued)
+    }
+
+    /// See [`ReplicaRecord::awaits_seed`].
+    pub fn awaits_seed(&self, disk: DiskId) -> bool {
+        self.replicas.iter().any(|replica| replica.disk == disk && replica.awaits_seed)
+    }
+
+    pub fn build_replica(&self, disk: DiskId, is_queued: bool) -> ReplicaRecord {
+        let awaits_seed = is_queued && self.base.is_some();
+        ReplicaRecord { is_queued, awaits_seed, ..ReplicaRecord::new(disk) }
     }
 
     pub fn is_replica_moving(&self, disk: DiskId) -> bool {

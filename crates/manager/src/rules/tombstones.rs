@@ -252,7 +252,8 @@ pub fn is_store_deleted(cluster: &Cluster, id: DiskId, volume: VolumeId) -> bool
 /// The source's store would fail if the directory that it writes a clone to were deleted.
 fn is_clone_in_progress(disks: &Disks, volumes: &Volumes, disk: DiskId, clone: VolumeId) -> bool {
     let sources = disks[&disk].volumes.iter().map(|id| &volumes[id].record);
-    sources.flat_map(VolumeRecord::iter_pending_clones).any(|pending| pending == clone)
+    let mut intents = sources.flat_map(|source| &source.intents);
+    intents.any(|intent| intent.action.get_target() == Some(clone))
 }
 
 fn is_deletion_permitted(cluster: &Cluster, disk: DiskId, id: VolumeId) -> bool {

@@ -16,8 +16,8 @@ use super::openapi::DocumentedRouter;
 use super::request::{ErrorResponse, Input, NoInput, Operator, PathNames, Reply};
 use crate::leader_record::{FORMAT_VERSION, LEADER_KEY, get_format_version};
 use crate::rules::{
-    Command, DiskAction, Manager, NodeAction, Operation, Outcome, Page, ScheduleAction,
-    SnapshotAction, VolumeAction,
+    Command, DiskAction, ImageAction, Manager, NodeAction, Operation, Outcome, Page,
+    ScheduleAction, SnapshotAction, VolumeAction,
 };
 use crate::store::verify_records;
 
@@ -49,6 +49,7 @@ pub fn build_router() -> Router<Arc<Server>> {
     add_volume_routes(&mut router);
     add_snapshot_routes(&mut router);
     add_schedule_routes(&mut router);
+    add_image_routes(&mut router);
     add_node_routes(&mut router);
     add_disk_routes(&mut router);
     super::backup_routes::add_backup_routes(&mut router);
@@ -173,6 +174,24 @@ fn add_schedule_routes(router: &mut DocumentedRouter) {
         "DELETE /v1/schedules/{schedule}",
         |names, _| Operation::Schedule { schedule: names.schedule, action: ScheduleAction::Delete },
     );
+}
+
+fn add_image_routes(router: &mut DocumentedRouter) {
+    router.add_list("listImages", "GET /v1/images", |read| read.rules.list_images(read.input));
+    router.add_list("listBaseVolumes", "GET /v1/base-volumes", |read| {
+        read.rules.list_base_volumes(read.input)
+    });
+    router.add_read("getImage", "GET /v1/images/{image}", |read: Read<NoInput>| {
+        read.rules.get_image(&read.names.image)
+    });
+    router.add_command::<_, ImageInfo>("createImage", "POST /v1/images", |_, request| {
+        let CreateImageRequest { name, volume, snapshot } = request;
+        let action = ImageAction::Create { id: VolumeId(rand::random()), volume, snapshot };
+        Operation::Image { image: name, action }
+    });
+    router.add_command::<NoInput, ()>("deleteImage", "DELETE /v1/images/{image}", |names, _| {
+        Operation::Image { image: names.image, action: ImageAction::Delete }
+    });
 }
 
 fn add_node_routes(router: &mut DocumentedRouter) {

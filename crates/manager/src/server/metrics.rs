@@ -54,7 +54,11 @@ pub async fn get_metrics(
             ),
             slow_resources: term.call_rules(|rules, _| Ok(rules.list_slow_resources())).await?,
             nodes: list_all(&term, |rules, _, query| rules.list_nodes(query)).await?,
-            volumes: list_all(&term, |rules, _, query| rules.list_volumes(query)).await?,
+            volumes: [
+                list_all(&term, |rules, _, query| rules.list_volumes(query)).await?,
+                list_all(&term, |rules, _, query| rules.list_base_volumes(query)).await?,
+            ]
+            .concat(),
             statistics: list_all(&term, Manager::list_volume_statistics).await?,
             node_stages: list_all(&term, |rules, _, query| rules.list_node_stages(query)).await?,
         },

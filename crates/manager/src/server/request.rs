@@ -69,6 +69,7 @@ pub struct PathNames {
     pub node: String,
     pub target: String,
     pub schedule: String,
+    pub image: String,
     /// Of a backup or a job.
     pub id: String,
 }

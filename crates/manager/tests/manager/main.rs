@@ -13,6 +13,7 @@ mod etcd_cluster;
 mod export_upgrades;
 mod failed_exports;
 mod fleet;
+mod images;
 mod interrupted_snapshots;
 mod joins;
 mod maintenance;

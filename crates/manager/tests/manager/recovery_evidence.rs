@@ -595,7 +595,8 @@ fn clone_replica_whose_rebuild_was_never_admitted_is_no_loss() {
     ["c0", "r0"].into_iter().for_each(|node| fleet.start_node(node));
     fleet.run_seconds(5);
     let losses = Vec::from_iter(fleet.recover_metadata().into_iter().map(|volume| volume.loss));
-    assert_eq!(losses, [None, None]);
+    // The source, the clone and its base.
+    assert_eq!(losses, [None, None, None]);
 }
 
 #[test]

@@ -278,7 +278,11 @@ fn clone_of_a_degraded_volume_outlives_its_source_and_regains_every_copy() {
     fleet.start_node("r0");
     fleet.run_seconds(5);
     fleet.assert_converged();
-    assert_eq!(["r0", "r1", "r2"].map(|node| fleet.count_stores(node)), [1; 3]);
+    // The clone and its base.
+    assert_eq!(["r0", "r1", "r2"].map(|node| fleet.count_stores(node)), [2; 3]);
+    fleet.change_volume("copy", VolumeAction::Delete).unwrap();
+    fleet.run_seconds(5);
+    assert_eq!(["r0", "r1", "r2"].map(|node| fleet.count_stores(node)), [0; 3]);
 }
 
 #[test]

@@ -9,6 +9,9 @@ mod disk;
 mod drain;
 mod events;
 mod fault;
+mod image;
+mod image_file;
+mod image_import;
 mod local_cluster;
 mod metadata;
 mod node;
@@ -70,6 +73,8 @@ enum Command {
     #[command(subcommand)]
     Snapshot(snapshot::Command),
     #[command(subcommand)]
+    Image(image::Command),
+    #[command(subcommand)]
     Backup(backup::Command),
     #[command(subcommand)]
     Schedule(schedule::Command),
@@ -115,6 +120,7 @@ pub fn run(Arguments { command, context }: Arguments) -> Result<()> {
         Command::Top(arguments) => context.run_with_client(top::run, arguments),
         Command::Volume(command) => context.run_with_client(volume::run, command),
         Command::Snapshot(command) => context.run_with_client(snapshot::run, command),
+        Command::Image(command) => image::run(command, &context),
         Command::Backup(command) => context.run_with_client(backup::run, command),
         Command::Schedule(command) => context.run_with_client(schedule::run, command),
         Command::Node(node::Command::Join(arguments)) => setup::run_join(*arguments, &context),

@@ -217,7 +217,7 @@ async fn check_stop(nodes: &[String], client: &Client, context: &Context) -> Res
 }
 
 async fn warn_of_dependent_volumes(node: &str, client: &Client) -> Result<()> {
-    for volume in client.list_volumes().await? {
+    for volume in client.list_all_volumes().await? {
         let members =
             volume.replicas.iter().filter(|replica| replica.state == ReplicaState::Healthy);
         let (local, remote): (Vec<_>, Vec<_>) = members.partition(|replica| replica.node == node);

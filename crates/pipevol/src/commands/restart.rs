@@ -46,7 +46,7 @@ pub async fn restart_cluster(
     client: &Client,
     context: &Context,
 ) -> Result<()> {
-    let (nodes, volumes) = (client.list_nodes().await?, client.list_volumes().await?);
+    let (nodes, volumes) = (client.list_nodes().await?, client.list_all_volumes().await?);
     let is_by_host = volumes.iter().any(|volume| volume.failure_domain == FailureDomain::Host);
     let steps = plan_steps(&nodes, is_by_host);
     let first_index = match &from {
@@ -161,7 +161,7 @@ async fn run_step(
     }
     restarts.join_all().await.into_iter().try_for_each(|result| result.map(drop))?;
     wait_for_volumes(timeout, async || {
-        let mut volumes = client.list_volumes().await?.into_iter();
+        let mut volumes = client.list_all_volumes().await?.into_iter();
         let first = volumes.find(|volume| {
             volume.state != VolumeState::Healthy && healthy_ids.contains(&volume.id)
         });

@@ -59,7 +59,7 @@ async fn list_problems(client: &Client, status: &ClusterStatus) -> Result<Vec<[S
     }));
     problems.extend(status.slow.iter().map(describe_slow_resource));
     if status.volumes.degraded + status.volumes.unavailable > 0 {
-        let mut volumes = client.list_volumes().await?;
+        let mut volumes = client.list_all_volumes().await?;
         volumes.retain(|volume| volume.state != VolumeState::Healthy);
         volumes.sort_by_key(|volume| volume.state != VolumeState::Unavailable);
         problems.extend(volumes.into_iter().map(|volume| {

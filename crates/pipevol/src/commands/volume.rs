@@ -141,12 +141,16 @@ Examples:
 #[command(after_help = "\
 Examples:
   pipevol volume create db --size 50G
+  pipevol volume create web-1 --image debian-12
   pipevol volume create scratch --size 500GB --replicas 2 --io-timeout 10s")]
 pub struct CreateArguments {
     name: String,
     /// Size, such as 50G, 50GiB (both binary) or 50GB (decimal); rounded up to 4 KiB
-    #[arg(long, value_parser = parse_size)]
-    size: u64,
+    #[arg(long, value_parser = parse_size, required_unless_present = "image")]
+    size: Option<u64>,
+    /// Start with the contents of this image, and by default with its size
+    #[arg(long)]
+    image: Option<String>,
     /// Number of copies
     #[arg(long, value_name = "N", default_value_t = DEFAULT_REPLICA_COUNT)]
     replicas: u8,
@@ -301,7 +305,8 @@ async fn create_volume(
     let name = arguments.name;
     let request = CreateVolumeRequest {
         name: name.clone(),
-        size_bytes: arguments.size,
+        size_bytes: arguments.size.unwrap_or(0),
+        image: arguments.image,
         replica_count: Some(arguments.replicas),
         min_replica_count: arguments.min_replicas,
         shard_count: arguments.shards,

@@ -39,6 +39,7 @@ pub fn print_volume(volume: &VolumeInfo) {
         ("Min replicas", volume.min_replica_count.to_string()),
         ("Evictions", volume.eviction_count.to_string()),
         ("Snapshots", volume.snapshot_count.to_string()),
+        ("Image", volume.image.clone().unwrap_or_else(|| "none".into())),
         ("Shards", volume.shard_count.to_string()),
         ("I/O timeout", format!("{:?}", Duration::from_millis(volume.io_timeout_ms))),
         ("Limits", format_limits(&volume.limits)),

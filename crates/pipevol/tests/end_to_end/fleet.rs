@@ -3,6 +3,7 @@
 use pipevol_protocol::ReplicaState;
 
 use crate::harness::*;
+use crate::images::count_stored_copies;
 
 #[test]
 fn drain_moves_a_replica_under_load() {
@@ -71,11 +72,11 @@ fn replica_count_changes_under_load() {
 }
 
 #[test]
-fn rebalancing_moves_plain_volumes_and_leaves_clones_with_their_source() {
+fn rebalancing_moves_plain_volumes_and_clones_but_copies_their_base_once() {
     let options = "replica_count = 2\noverrides.manager.policy.replacement_grace_ms = 1000";
     let cluster = TestCluster::start_with_options(options);
     cluster.run_command("node cordon replica-2");
-    let [_, plain] = ["image", "plain"].map(|name| {
+    let [image, plain] = ["image", "plain"].map(|name| {
         let volume = cluster.create_named_volume(name, "--size 64M --replicas 1");
         write_pattern(&volume.uri, 0..16 * MIB, Pattern(1));
         volume
@@ -87,6 +88,10 @@ fn rebalancing_moves_plain_volumes_and_leaves_clones_with_their_source() {
     cluster.run_command("node uncordon replica-2");
     plain.wait_for_members(&["replica-2"]);
     plain.wait_for_replica_deletion("replica-1");
-    let events = cluster.run_command("events");
-    assert_eq!(events.matches("to reduce the load").count(), 1, "{events}");
+    let clones =
+        Vec::from_iter((0..20).map(|index| cluster.attach_volume(&format!("clone-{index}"))));
+    let is_moved = |clone: &&TestVolume| clone.list_nodes(ReplicaState::Healthy) == ["replica-2"];
+    let moved_count = wait_until(|| clones.iter().filter(is_moved).count(), |count| *count >= 8);
+    assert_eq!(count_stored_copies(&clones, "replica-2"), 1, "{moved_count} clones have moved");
+    assert_eq!(image.list_nodes(ReplicaState::Healthy), ["replica-1"]);
 }

@@ -25,6 +25,7 @@ mod fleet;
 mod handover;
 mod harness;
 mod host_mounts;
+mod images;
 mod integrity;
 mod journal;
 mod listeners;

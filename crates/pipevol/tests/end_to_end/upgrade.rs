@@ -68,7 +68,7 @@ fn get_leader(cluster: &TestCluster) -> String {
 }
 
 #[track_caller]
-fn wait_for_feature_level(cluster: &TestCluster, expected: u16) -> Value {
+pub fn wait_for_feature_level(cluster: &TestCluster, expected: u16) -> Value {
     let get_status = || cluster.build_command("status").expect_json();
     wait_until(get_status, |status| status["feature_level"] == expected)
 }

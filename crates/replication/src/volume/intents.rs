@@ -121,8 +121,14 @@ impl VolumeController {
         let has_io_error = (self.clone_errors.as_ref())
             .is_some_and(|errors| errors.intent == id && errors.is_timed_out);
         let error_reason = has_io_error.then_some("a member's disk returns errors");
-        let reason =
-            space_reason.or(error_reason).or_else(|| find_refusal_reason(statuses, action));
+        // No tombstone would cover such a store.
+        let is_unused_seed =
+            matches!(action, IntentAction::Seed { .. }) && self.context.spec.is_clone_deleted;
+        let seed_reason = is_unused_seed.then_some("no replica awaits the seed");
+        let reason = space_reason
+            .or(error_reason)
+            .or(seed_reason)
+            .or_else(|| find_refusal_reason(statuses, action));
         let lacks_log_space = statuses.iter().any(|status| status.lacks_log_space);
         let verdict = (is_clone && reason.is_none()).then(|| self.judge_clone(id));
         let lacks_blocks = verdict == Some(CloneVerdict::Refused);

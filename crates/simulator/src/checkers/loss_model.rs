@@ -175,7 +175,9 @@ impl LossModel {
         self.get_volume(clone).clone_source = Some(source);
     }
 
-    pub fn record_clone(&mut self, source: VolumeId, clone: VolumeId) {
+    /// Call this once `clone` exists.
+    pub fn inherit_allowances(&mut self, clone: VolumeId) {
+        let Some(source) = self.volumes[&clone].clone_source else { return };
         let inherited = self.get_allowances(source);
         let allowances = &mut self.get_volume(clone).allowances;
         allowances.unreadable_blocks |= inherited.unreadable_blocks;

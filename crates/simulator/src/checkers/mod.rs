@@ -30,6 +30,7 @@ use pipevol_checker::{OperationId, Request};
 use pipevol_protocol::{
     CatalogChange, Checksum, Content, DiskId, ExportId, Membership, Mutation, Operation,
     OperationResult, OwnerId, Response, ShardKey, SnapshotId, StoreRequest, View, VolumeId,
+    VolumeSpec,
 };
 use rand::Rng;
 
@@ -48,6 +49,7 @@ use self::own_writes::OwnWritesChecker;
 use self::revocation::RevocationChecker;
 use self::staleness::StalenessChecker;
 use self::unreadable::UnreadableBlocks;
+use crate::admin_client::is_base_volume;
 use crate::cluster::ClientInfo;
 use crate::environment::Time;
 use crate::message::NodeId;
@@ -156,6 +158,23 @@ impl Checkers {
     pub fn register_volume(&mut self, volume: VolumeId, shard_count: u16) {
         self.observations.register_volume(volume, shard_count);
         self.losses.register_volume(self.now, volume);
+    }
+
+    pub fn register_clone(&mut self, source: VolumeId, id: VolumeId) {
+        self.register_volume(id, self.observations.get_shard_count(source));
+        self.unreadable.register_clone(source, id);
+        self.losses.register_clone(source, id);
+    }
+
+    /// The manager creates these unasked, so an assignment is the first sign of one.
+    fn register_base_volumes(&mut self, spec: &VolumeSpec) {
+        if !self.observations.is_registered(spec.id) {
+            self.register_volume(spec.id, spec.shard_count);
+        }
+        let clone = spec.intent.and_then(|intent| intent.action.get_clone());
+        if let Some(id) = clone.filter(|id| !self.observations.is_registered(*id)) {
+            self.register_clone(spec.id, id);
+        }
     }
 
     pub fn observe_invocation(
@@ -273,6 +292,7 @@ impl Checkers {
     /// Call before `node` applies `assignments`.
     pub fn observe_assignments(&mut self, node: NodeId, assignments: &Assignments) {
         for volume in &assignments.volumes {
+            self.register_base_volumes(&volume.spec);
             self.operation_times.record_spec(self.now, &volume.spec);
             self.own_writes.record_spec(node, &volume.spec);
             self.observations.record_placement(&volume.spec);
@@ -303,6 +323,9 @@ impl Checkers {
     /// The metadata store holds `membership`, possibly since earlier.
     pub fn observe_membership(&mut self, volume: VolumeId, membership: Membership) -> CheckResult {
         let previous = self.observations.get_membership(volume).cloned();
+        if previous.is_none() && is_base_volume(volume) {
+            self.losses.inherit_allowances(volume);
+        }
         if self
             .observations
             .list_commits(volume)

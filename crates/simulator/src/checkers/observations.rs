@@ -95,6 +95,10 @@ impl Observations {
         self.volumes.keys().copied().collect()
     }
 
+    pub fn is_registered(&self, volume: VolumeId) -> bool {
+        self.volumes.contains_key(&volume)
+    }
+
     pub fn get_shard_count(&self, volume: VolumeId) -> u16 {
         self.volumes[&volume].shard_count
     }

@@ -50,7 +50,10 @@ impl Agent {
                 pid: 1,
                 data_dir: "data".into(),
                 core_count: 1,
-                feature_level: FeatureLevel::LATEST,
+                feature_level: match environment.old_nodes.0.contains_key(&node) {
+                    true => FeatureLevel::V5,
+                    false => FeatureLevel::LATEST,
+                },
                 lock_id,
             },
             is_registered: false,

@@ -2,6 +2,7 @@
 //! asserts only what its scenario adds to the guarantees.
 
 mod awaited_replicas;
+mod bases;
 mod bulk_writes;
 mod congested_links;
 mod copy_budget;

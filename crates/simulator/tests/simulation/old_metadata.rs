@@ -546,7 +546,8 @@ fn recovery_of_a_source_keeps_the_record_of_its_recovered_clone() -> CheckResult
     simulation.run_for(SECOND)?;
     simulation.execute_command(AdminRequest::RecoverMetadata { accepts_losses: false })?;
     simulation.run_for(5 * SECOND)?;
-    assert_eq!(call_manager(&mut simulation, |manager, _| manager.count_recovering_volumes())?, 1);
+    // The source, and the base on its disks.
+    assert_eq!(call_manager(&mut simulation, |manager, _| manager.count_recovering_volumes())?, 2);
     let key = format!("volumes/{CLONE}");
     let expected = simulation.cluster.get_metadata()[&key].clone();
     recover_metadata(&mut simulation, true)?;

@@ -298,6 +298,7 @@ impl MemoryDisk {
                     size_bytes: cached.size_bytes,
                     allocated_bytes: cached.get_allocated_bytes(),
                     link_count: *link_count,
+                    identity: *id,
                 }
             })
             .collect()

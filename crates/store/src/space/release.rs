@@ -16,7 +16,11 @@ pub async fn observe_files(context: &Context, files: &[FileInfo]) {
     for info in files.iter().filter(|info| info.file.number < MAX_FILE_COUNT as u64) {
         match info.file.kind {
             FileKind::Segment => context.slots.borrow_mut().observe_file(info),
-            FileKind::Index => context.pages.borrow_mut().observe_file(info),
+            FileKind::Index => {
+                context.pages.borrow_mut().observe_file(info);
+                let identity = (info.link_count > 1).then_some(info.identity);
+                context.cache.set_shared_file(info.file.number as usize, identity);
+            }
             FileKind::Journal => {}
             FileKind::Manifest | FileKind::Log => {
                 context.metadata_files.borrow_mut().observe_file(info);
@@ -73,6 +77,7 @@ pub async fn release_index_pages(context: &Context, releases_all: bool) -> Resul
             context.directory().remove_files(&[file]).await?;
             context.pages.borrow_mut().set_resident_count(number, 0);
             context.pages.borrow_mut().files[number] = Default::default();
+            context.cache.set_shared_file(number, None);
         } else if used_count < resident_count && releases_all && !is_shared {
             punch_gaps(context, file, &used, length).await?;
             context.pages.borrow_mut().set_resident_count(number, used_count);

@@ -441,6 +441,18 @@ fn clones_and_seeds_share_every_index_page_that_they_do_not_change() {
 }
 
 #[test]
+fn clones_share_the_cached_pages_of_their_base() {
+    let mut driver = open_filled(64 * MIB, get_default_options());
+    let mut read_counts = Vec::new();
+    for volume in [2, 3, 4].map(VolumeId) {
+        (driver, _) =
+            open_clone(driver, StoreRequest::CloneHead { tag: TAG, volume, seed_lineage: None });
+        read_counts.push(measure_index_reads(&mut driver, 64 * MIB));
+    }
+    assert!(read_counts[0] > 0.0 && read_counts[1..] == [0.0; 2], "{read_counts:?}");
+}
+
+#[test]
 fn snapshot_deletion_writes_only_the_index_pages_that_it_changes() {
     let mut driver = open_with_changed_snapshot();
     let expected = driver.read_blocks(25_500..25_756);

@@ -1,5 +1,7 @@
 //! Keeps [`Placement`] current, and builds its requests.
 
+use std::collections::BTreeSet;
+
 use pipevol_api::{ApiError, ErrorCode, NodeRole};
 use pipevol_protocol::{DiskId, DomainHashes};
 
@@ -12,8 +14,8 @@ use crate::rules::nodes::{self, Disk, Disks, Node};
 use crate::rules::records::VolumeRecord;
 use crate::rules::repair::Repair;
 use crate::rules::term::Term;
-use crate::rules::tombstones;
 use crate::rules::volumes::Volumes;
+use crate::rules::{images, tombstones};
 
 const CORES_PER_SHARD: usize = 4;
 /// Each further shard adds messages to a batch and syncs to a flush. See `journal/pacing.md`.
@@ -143,6 +145,7 @@ pub fn choose_disk(
     find_disk(cluster, record, peers, urgency, urgency == Urgency::Repair)
 }
 
+/// Prefers a disk that has the base of `record`.
 fn find_disk(
     cluster: &Cluster,
     record: &VolumeRecord,
@@ -150,19 +153,31 @@ fn find_disk(
     urgency: Urgency,
     may_be_slow: bool,
 ) -> Result<DiskId, ApiError> {
-    let data_bytes = cluster.volumes.get(&record.id).map_or(0, |volume| volume.data_bytes);
-    let request = ReplicaRequest { record, peers, data_bytes, urgency };
-    let choose_disk = |excludes_slow: bool| {
+    let volume = cluster.volumes.get(&record.id);
+    let choose_among = |base_disks: Option<&BTreeSet<DiskId>>, excludes_slow: bool| {
+        let data_bytes = volume.map_or(0, |volume| match base_disks {
+            Some(_) => images::estimate_seeded_bytes(cluster, volume),
+            None => volume.data_bytes,
+        });
+        let request = ReplicaRequest { record, peers, data_bytes, urgency };
         let find_conflict = |disk| {
             let is_excluded = excludes_slow && cluster.slowness.is_disk_slow(disk);
             find_store_conflict(cluster, record, disk).or(is_excluded.then_some(Exclusion::Slow))
         };
         cluster.placement.choose_disk(request, find_conflict, |candidates| {
-            select_spreading_disk(cluster, request, candidates)
+            let mut candidates =
+                candidates.filter(|(id, _)| base_disks.is_none_or(|disks| disks.contains(id)));
+            select_spreading_disk(cluster, request, &mut candidates)
         })
     };
-    match choose_disk(true) {
-        Err(_) if may_be_slow && cluster.slowness.has_slow_disks() => choose_disk(false),
+    let base_disks = images::list_base_disks(cluster, record);
+    if !base_disks.is_empty()
+        && let Ok(disk) = choose_among(Some(&base_disks), true)
+    {
+        return Ok(disk);
+    }
+    match choose_among(None, true) {
+        Err(_) if may_be_slow && cluster.slowness.has_slow_disks() => choose_among(None, false),
         result => result,
     }
 }

@@ -90,6 +90,7 @@ impl Assessment<'_> {
             self.fail_exports(&mut record);
         }
         record.replicas.retain(|replica| self.cluster.disks.contains_key(&replica.disk));
+        record.replicas.iter_mut().for_each(|replica| replica.awaits_seed = false);
         // A store without a tombstone is an orphan, and no deletion would end its entry.
         record.former_disks.retain(|disk| self.cluster.tombstones.contains_key(&(*disk, self.id)));
         for disk in record.membership.healthy_set.clone() {
@@ -102,7 +103,8 @@ impl Assessment<'_> {
                 intent.id > record.membership.completed_intent
                     && clone.is_some_and(|clone| clone.clone_source == Some(self.id))
             }
-            None => true,
+            // The seed's volume may have been rebuilt or deleted since.
+            None => intent.action.get_target().is_none(),
         });
         Some(Rewrite { record, needs_salvage })
     }

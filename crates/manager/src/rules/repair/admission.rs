@@ -187,7 +187,9 @@ fn withdraw_admissions(cluster: &mut Cluster, selection: &Selection) -> bool {
 pub(super) fn can_rebuild(cluster: &Cluster, id: VolumeId, disk: DiskId) -> bool {
     cluster.disks.get(&disk).is_some_and(Disk::is_usable)
         && cluster.volumes.get(&id).is_some_and(|volume| {
-            volume.is_available() && !list_surplus_replicas(cluster, &volume.record).contains(&disk)
+            volume.is_available()
+                && !volume.record.awaits_seed(disk)
+                && !list_surplus_replicas(cluster, &volume.record).contains(&disk)
         })
         && !cluster.recovery.is_recovering(id)
         && !lacks_rebuild_space(cluster, id, disk)

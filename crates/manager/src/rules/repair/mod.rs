@@ -21,7 +21,9 @@ use self::admission::admit_rebuilds;
 use self::budget::Budgets;
 pub use self::deletions::sweep_tombstones;
 use self::grace_period::age_rebuilds;
-pub use self::rebalance::{rebalance_replicas, relieve_filling_disks};
+pub use self::rebalance::{
+    can_move_replica, rebalance_replicas, relieve_filling_disks, start_move,
+};
 pub use self::rebuilds::measure_target_backlog;
 use self::rebuilds::{Rebuild, RebuildKey, measure_rebuilds};
 use self::replicas::drain_repair_queue;

@@ -1,6 +1,7 @@
 //! Moves replicas from filling disks and the most loaded ones to the least loaded ones.
 //!
-//! A move adds all of a volume's data to its target, but frees on its source only what no clone shares.
+//! A move adds all of a volume's data to a target without its base, but frees on its source only what no other
+//! volume shares.
 //! See journal/rebalancing.md.
 
 use std::cmp::Reverse;
@@ -13,6 +14,7 @@ use super::grace_period::has_exceeded_grace_period;
 use super::rebuilds::has_spare_budget;
 use super::replicas::place_replica;
 use crate::rules::cluster::Cluster;
+use crate::rules::images;
 use crate::rules::nodes::Disk;
 use crate::rules::placement::{self, Load, ReplicaRequest, Urgency};
 use crate::rules::volumes::{self, Volume};
@@ -82,7 +84,9 @@ pub fn relieve_filling_disks(cluster: &mut Cluster, now: Instant) {
                 .take_while(|(spare_bytes, _)| (1..=*spare_bytes).contains(&added_bytes));
             Some((
                 id,
-                fitting.position(|(_, target)| can_move_replica(cluster, id, source, *target))?,
+                fitting.position(|(_, target)| {
+                    can_move_replica(cluster, id, source, *target, Urgency::Optional)
+                })?,
             ))
         });
         if let Some((id, target_index)) = choice {
@@ -165,7 +169,17 @@ fn find_move(cluster: &Cluster, target: DiskId) -> Option<(VolumeId, DiskId)> {
     sources.sort_by_key(|(_, load)| Reverse(load.get_total()));
     sources.into_iter().filter(|(_, load)| is_imbalanced(load)).find_map(|(source, load)| {
         let source_disk = cluster.placement.get_disk(source);
+        // Spreading decides where a base belongs.
         let costs = iter_move_costs(cluster, source)
+            .filter(|cost| !cluster.volumes[&cost.id].record.is_base_volume())
+            .map(|cost| MoveCost {
+                added_bytes: images::estimate_added_bytes(
+                    cluster,
+                    &cluster.volumes[&cost.id],
+                    target,
+                ),
+                ..cost
+            })
             .filter(|cost| cost.frees_at_least(MIN_BALANCING_FREED_PERCENT));
         let mut shifts = Vec::from_iter(costs.map(|cost| {
             let shift = source_disk.get_replica_load(cost.size_bytes, cost.freed_bytes)
@@ -176,30 +190,41 @@ fn find_move(cluster: &Cluster, target: DiskId) -> Option<(VolumeId, DiskId)> {
         // The move that evens out the data best. Equal loads alone allow very different amounts of it.
         shifts.sort_by_key(|(_, shift)| (target_load.data + shift.data).abs_diff(load.data));
         let mut ids = shifts.into_iter().map(|(id, _)| id);
-        Some((ids.find(|id| can_move_replica(cluster, *id, source, target))?, source))
+        Some((
+            ids.find(|id| can_move_replica(cluster, *id, source, target, Urgency::Optional))?,
+            source,
+        ))
     })
 }
 
 /// The space that the disk's unfinished moves and deletions will free.
 fn sum_leaving_bytes(cluster: &Cluster, disk: DiskId) -> u64 {
-    let moving = iter_move_costs(cluster, disk)
-        .filter(|cost| cluster.volumes[&cost.id].record.is_replica_moving(disk));
+    let moving = cluster.disks[&disk].volumes.iter().copied();
+    let moving = moving.filter(|id| cluster.volumes[id].record.is_replica_moving(disk));
     let removed = cluster.disks[&disk]
         .iter_unplaced_stores()
         .filter(|id| cluster.tombstones.contains_key(&(disk, *id)));
-    let removed_bytes = removed.filter_map(|id| Some(cluster.volumes.get(&id)?.data_bytes));
-    moving.map(|cost| cost.added_bytes).chain(removed_bytes).fold(0, u64::saturating_add)
+    let volumes = moving.chain(removed).filter_map(|id| cluster.volumes.get(&id));
+    volumes
+        .map(|volume| images::estimate_seeded_bytes(cluster, volume))
+        .fold(0, u64::saturating_add)
 }
 
-fn can_move_replica(cluster: &Cluster, id: VolumeId, source: DiskId, target: DiskId) -> bool {
+pub fn can_move_replica(
+    cluster: &Cluster,
+    id: VolumeId,
+    source: DiskId,
+    target: DiskId,
+    urgency: Urgency,
+) -> bool {
     let volume = &cluster.volumes[&id];
     let record = &volume.record;
     let peers: Vec<DiskId> = record.iter_disks().filter(|disk| *disk != source).collect();
     let request = ReplicaRequest {
         record,
         peers: &peers,
-        data_bytes: volume.data_bytes,
-        urgency: Urgency::Optional,
+        data_bytes: images::estimate_added_bytes(cluster, volume, target),
+        urgency,
     };
     record.replicas.len() == usize::from(record.replica_count)
         && !cluster.slowness.is_disk_slow(target)
@@ -208,7 +233,7 @@ fn can_move_replica(cluster: &Cluster, id: VolumeId, source: DiskId, target: Dis
         && volumes::has_all_copies(cluster, volume)
 }
 
-fn start_move(
+pub fn start_move(
     cluster: &mut Cluster,
     now: Instant,
     id: VolumeId,

@@ -7,10 +7,10 @@ use pipevol_protocol::{DiskId, VolumeId};
 
 use super::Repair;
 use crate::rules::cluster::Cluster;
-use crate::rules::nodes::{Disk, Disks};
+use crate::rules::images;
+use crate::rules::nodes::Disks;
 use crate::rules::placement::{self, SpaceLimits};
 use crate::rules::term::Term;
-use crate::rules::volumes::Volume;
 
 /// Whether the disk of a new replica has filled, or its volume has grown, too far for the rebuild to finish.
 pub fn lacks_rebuild_space(cluster: &Cluster, id: VolumeId, disk: DiskId) -> bool {
@@ -20,8 +20,8 @@ pub fn lacks_rebuild_space(cluster: &Cluster, id: VolumeId, disk: DiskId) -> boo
             true => cluster.repair.rebuilds.get(&(id, disk)).and_then(|rebuild| rebuild.used_bytes),
             false => Some(0),
         };
-        let data_bytes = cluster.volumes[&id].data_bytes;
-        let missing_bytes = used_bytes.map_or(0, |bytes| data_bytes.saturating_sub(bytes));
+        let missing_bytes =
+            used_bytes.map_or(0, |bytes| count_missing_bytes(cluster, id, disk, bytes));
         report.available_bytes.saturating_sub(full_bytes) < missing_bytes
     })
 }
@@ -31,24 +31,31 @@ impl Repair {
     pub(super) fn get_missing_bytes(&self, id: VolumeId, disk: DiskId) -> u64 {
         self.reservations.get(&disk).and_then(|bytes| bytes.get(&id)).copied().unwrap_or(0)
     }
+}
 
-    /// What a rebuild on `disk` has yet to copy. A returning replica counts as complete until it reports its usage.
-    fn estimate_missing_bytes(&self, volume: &Volume, disk: &Disk) -> u64 {
-        let (id, status) = (volume.record.id, volume.get_replica_status(disk.record.id));
-        match status.map_or(0, |status| status.statistics.used_bytes) {
-            // A disk that is down reports no store, and has lost none by that.
-            0 if disk.reports_store(id) || !disk.is_reachable() => {
-                self.get_missing_bytes(id, disk.record.id)
-            }
-            used_bytes => volume.data_bytes.saturating_sub(used_bytes),
+/// What a rebuild on `disk` has yet to copy. A returning replica counts as complete until it reports its usage.
+fn estimate_missing_bytes(cluster: &Cluster, id: VolumeId, disk: DiskId) -> u64 {
+    let status = cluster.volumes[&id].get_replica_status(disk);
+    match status.map_or(0, |status| status.statistics.used_bytes) {
+        // A disk that is down reports no store, and has lost none by that.
+        0 if cluster.disks[&disk].reports_store(id) || !cluster.disks[&disk].is_reachable() => {
+            cluster.repair.get_missing_bytes(id, disk)
         }
+        used_bytes => count_missing_bytes(cluster, id, disk, used_bytes),
     }
+}
+
+/// The same for a store that has `used_bytes`.
+fn count_missing_bytes(cluster: &Cluster, id: VolumeId, disk: DiskId, used_bytes: u64) -> u64 {
+    let volume = &cluster.volumes[&id];
+    let added_bytes = images::estimate_added_bytes(cluster, volume, disk);
+    volume.data_bytes.saturating_sub(used_bytes).min(added_bytes)
 }
 
 /// For a new replica, so that the following placements of the same pass see it.
 pub(super) fn reserve_space(cluster: &mut Cluster, id: VolumeId, disk: DiskId) {
-    let data_bytes = cluster.volumes[&id].data_bytes;
-    cluster.repair.reservations.entry(disk).or_default().insert(id, data_bytes);
+    let missing_bytes = count_missing_bytes(cluster, id, disk, 0);
+    cluster.repair.reservations.entry(disk).or_default().insert(id, missing_bytes);
     if let Some(rebuild) = cluster.repair.rebuilds.get_mut(&(id, disk)) {
         rebuild.used_bytes = (!cluster.disks[&disk].reports_store(id)).then_some(0);
     }
@@ -63,8 +70,7 @@ pub fn update_reservations(cluster: &mut Cluster) {
         rebuild.used_bytes = rebuild.used_bytes.map(|bytes| bytes.max(used_bytes));
     }
     for (id, disk) in cluster.repair.rebuilds.keys() {
-        let missing_bytes =
-            cluster.repair.estimate_missing_bytes(&cluster.volumes[id], &cluster.disks[disk]);
+        let missing_bytes = estimate_missing_bytes(cluster, *id, *disk);
         reservations.entry(*disk).or_default().insert(*id, missing_bytes);
     }
     let previous = std::mem::replace(&mut cluster.repair.reservations, reservations);

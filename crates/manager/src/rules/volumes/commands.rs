@@ -25,7 +25,7 @@ use crate::rules::feature_gate::require_feature_level;
 use crate::rules::records::{CreationOrder, DeletionCause, ReplicaRecord, VolumeRecord};
 use crate::rules::term::Term;
 use crate::rules::write_queue::WriteQueue;
-use crate::rules::{descriptions, placement, recovery, repair, tombstones};
+use crate::rules::{descriptions, images, placement, recovery, repair, tombstones};
 
 const IO_TIMEOUT_RANGE_MS: RangeInclusive<u64> = 100..=86_400_000;
 
@@ -35,25 +35,10 @@ pub fn create_volume(
     id: VolumeId,
     request: &CreateVolumeRequest,
 ) -> Result<(), ApiError> {
-    validate_new_volume(cluster, now, id, &request.name)?;
-    validate_settings(Some(request.size_bytes), request.replica_count, request.io_timeout_ms)?;
-    validate_range("shard count", request.shard_count, 1..=MAX_SHARD_COUNT.into())?;
-    let replica_count = request.replica_count.unwrap_or(DEFAULT_REPLICA_COUNT);
-    let min_replica_count = request.min_replica_count.unwrap_or(1);
-    validate_min_replica_count(min_replica_count, replica_count)?;
-    let mut record = VolumeRecord {
-        id,
-        creation_order: get_creation_order(&cluster.term, &cluster.write_queue),
-        name: request.name.clone(),
-        size_bytes: round_size(request.size_bytes),
-        replica_count,
-        min_replica_count,
-        io_timeout_ms: request.io_timeout_ms.unwrap_or(DEFAULT_IO_TIMEOUT_MS),
-        failure_domain: request.failure_domain.unwrap_or_default(),
-        labels: merge_labels(cluster, &Labels::new(), &request.labels)?,
-        controller: cluster.placement.choose_controller()?,
-        ..VolumeRecord::default()
-    };
+    if let Some(image) = &request.image {
+        return images::create_volume_from_image(cluster, now, id, request, image);
+    }
+    let mut record = build_volume_record(cluster, now, id, request)?;
     let choose_shard_count = |disks: &[DiskId]| {
         request
             .shard_count
@@ -67,6 +52,34 @@ pub fn create_volume(
     record.membership = Membership::for_new_volume(disks);
     add_volume(cluster, now, record);
     Ok(())
+}
+
+/// The settings of a new volume, without its shard count and its replicas.
+pub fn build_volume_record(
+    cluster: &Cluster,
+    now: Instant,
+    id: VolumeId,
+    request: &CreateVolumeRequest,
+) -> Result<VolumeRecord, ApiError> {
+    validate_new_volume(cluster, now, id, &request.name)?;
+    validate_settings(Some(request.size_bytes), request.replica_count, request.io_timeout_ms)?;
+    validate_range("shard count", request.shard_count, 1..=MAX_SHARD_COUNT.into())?;
+    let replica_count = request.replica_count.unwrap_or(DEFAULT_REPLICA_COUNT);
+    let min_replica_count = request.min_replica_count.unwrap_or(1);
+    validate_min_replica_count(min_replica_count, replica_count)?;
+    Ok(VolumeRecord {
+        id,
+        creation_order: get_creation_order(&cluster.term, &cluster.write_queue),
+        name: request.name.clone(),
+        size_bytes: round_size(request.size_bytes),
+        replica_count,
+        min_replica_count,
+        io_timeout_ms: request.io_timeout_ms.unwrap_or(DEFAULT_IO_TIMEOUT_MS),
+        failure_domain: request.failure_domain.unwrap_or_default(),
+        labels: merge_labels(cluster, &Labels::new(), &request.labels)?,
+        controller: cluster.placement.choose_controller()?,
+        ..VolumeRecord::default()
+    })
 }
 
 pub fn create_restoring_volume(
@@ -116,7 +129,7 @@ pub fn validate_new_volume(
     recovery::require_known_names(cluster, now, name)
 }
 
-pub(super) fn get_creation_order(term: &Term, write_queue: &WriteQueue) -> CreationOrder {
+pub fn get_creation_order(term: &Term, write_queue: &WriteQueue) -> CreationOrder {
     CreationOrder { term: term.get_options().term, write_count: write_queue.get_write_count() }
 }
 
@@ -144,6 +157,9 @@ pub fn execute_volume_action(
     let volume = &cluster.volumes[&id];
     if volume.record.clone_source.is_some() && !matches!(action, VolumeAction::Delete) {
         require_available(cluster, now, volume)?;
+    }
+    if matches!(action, VolumeAction::Update(_) | VolumeAction::Attach(_)) {
+        images::require_user_volume(&volume.record, "attach or change")?;
     }
     match action {
         VolumeAction::Update(request) => change_settings(cluster, now, id, request)?,
@@ -252,7 +268,9 @@ fn delete_volume(cluster: &mut Cluster, now: Instant, id: VolumeId) -> Result<()
         }
         require_closed_exports(cluster, now, &cluster.volumes[&id], None)?;
     }
-    if let Some(clone) = record.iter_pending_clones().find_map(|id| cluster.volumes.get(&id)) {
+    if let Some(clone) =
+        record.iter_pending_clones().filter_map(|id| cluster.volumes.get(&id)).last()
+    {
         return Err(ErrorCode::FailedPrecondition.with_message(format!(
             "volume {name} is being cloned to {}; wait for the clone, or delete it first",
             clone.record.name
@@ -262,11 +280,13 @@ fn delete_volume(cluster: &mut Cluster, now: Instant, id: VolumeId) -> Result<()
     let disks: Vec<DiskId> =
         cluster.volumes[&record.clone_source.unwrap_or(id)].record.iter_disks().collect();
     let cause = DeletionCause::DeletedVolume(record.membership.get_stamp());
+    let unused_base = record.base.filter(|_| !record.is_base_volume());
     record.clone_source.into_iter().for_each(|source| notify_controller(cluster, source));
     cluster.nodes.record_former_volume(&cluster.volumes, &mut cluster.write_queue, id);
     remove_volume(cluster, id);
     recovery::cancel_recovery(cluster, now, id);
     disks.into_iter().for_each(|disk| tombstones::create_tombstone(cluster, now, disk, id, cause));
+    unused_base.into_iter().for_each(|base| images::delete_base_if_unused(cluster, now, base));
     Ok(())
 }
 

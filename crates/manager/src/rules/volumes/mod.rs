@@ -4,6 +4,7 @@
 //! through the functions exported here. Each of those stores the change and updates every index.
 
 mod attachment;
+mod clones;
 mod commands;
 mod commits;
 mod controller_placement;
@@ -29,9 +30,14 @@ use std::time::Instant;
 use pipevol_api::{ApiError, ErrorCode};
 use pipevol_protocol::{Membership, VolumeId};
 
+pub use self::clones::{
+    build_base_record, copy_base_volume, end_seed_wait, queue_seed, remove_image_name,
+    start_base_clone, start_snapshot_clone,
+};
 pub use self::commands::{
-    create_restoring_volume, create_volume, execute_volume_action, get_creation_outcome,
-    get_volume_outcome, publish_volume, validate_new_volume,
+    build_volume_record, create_restoring_volume, create_volume, execute_volume_action,
+    get_creation_order, get_creation_outcome, get_volume_outcome, publish_volume,
+    validate_new_volume,
 };
 pub use self::commits::handle_commit;
 pub use self::controller_placement::relocate_detached_volume;
@@ -144,6 +150,7 @@ pub fn insert_volume(cluster: &mut Cluster, now: Instant, mut record: VolumeReco
         cluster.term.get_record_key().compute_membership_tag(id, &record.membership);
     cluster.volumes.volume_ids.insert(record.name.clone(), id);
     index_placement(cluster, &record, LoadChange::Add);
+    cluster.images.track_volume(now, &record);
     cluster.volumes.by_id.insert(id, Box::new(Volume::new(record, now)));
     cluster.volumes.claim_export_names(&cluster.nodes, &mut cluster.write_queue, id);
     cluster.volumes.index_closing_exports(&mut cluster.nodes, id);
@@ -155,6 +162,7 @@ fn remove_volume(cluster: &mut Cluster, id: VolumeId) {
     notify_controller(cluster, id);
     let record = cluster.volumes.by_id.remove(&id).expect("a removed volume has a record").record;
     cluster.repair.forget_volume(&record);
+    cluster.images.forget_volume(&record);
     index_placement(cluster, &record, LoadChange::Subtract);
     for name in &record.unfenced_nodes {
         cluster.volumes.get_closing_exports_mut(name).remove(&id);
@@ -189,6 +197,7 @@ fn reconfigure_volume(
     index_placement(cluster, &record, LoadChange::Subtract);
     update(&mut record);
     index_placement(cluster, &record, LoadChange::Add);
+    cluster.images.track_volume(now, &record);
     update_volume(cluster, id, |stored| *stored = record);
     cluster.repair.track_rebuilds(&cluster.volumes, now, id);
     notify_controller(cluster, id);

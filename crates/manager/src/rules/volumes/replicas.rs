@@ -6,12 +6,11 @@ use pipevol_protocol::{DiskId, VolumeId};
 
 use super::{notify_controller, reconfigure_volume, update_volume};
 use crate::rules::cluster::Cluster;
-use crate::rules::records::ReplicaRecord;
 
 pub fn add_replica(cluster: &mut Cluster, now: Instant, id: VolumeId, disk: DiskId) {
     let is_queued = !cluster.disks[&disk].reports_store(id);
     reconfigure_volume(cluster, now, id, |record| {
-        record.replicas.push(ReplicaRecord { is_queued, ..ReplicaRecord::new(disk) });
+        record.replicas.push(record.build_replica(disk, is_queued));
     });
 }
 

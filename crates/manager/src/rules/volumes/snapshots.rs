@@ -11,15 +11,14 @@ use pipevol_protocol::{
 };
 
 use super::attachment::{attach_view, detach_view, get_attach_outcome};
-use super::commands::{
-    get_creation_order, get_creation_outcome, get_volume_outcome, validate_new_volume,
-};
+use super::clones::start_clone;
+use super::commands::{get_creation_outcome, get_volume_outcome};
 use super::enforcement::require_available;
-use super::{add_volume, notify_controller, reconfigure_volume, remove_volume, update_volume};
+use super::{notify_controller, reconfigure_volume, remove_volume, update_volume};
 use crate::rules::cluster::Cluster;
 use crate::rules::commands::{Outcome, SnapshotAction, VolumeAction};
-use crate::rules::records::{DeletionCause, ReplicaRecord, SnapshotRecord, VolumeRecord};
-use crate::rules::tombstones;
+use crate::rules::records::{DeletionCause, SnapshotRecord, VolumeRecord};
+use crate::rules::{images, tombstones};
 
 const MAX_PENDING_INTENTS: usize = 64;
 /// Bounds [`VolumeRecord::refused_reverts`]. Every pending intent can be one.
@@ -103,6 +102,13 @@ impl VolumeRecord {
              a salvage or a recovery, so run `pipevol snapshot delete {0}@{name}`",
             self.name
         )))
+    }
+
+    /// The error of the latest failed intent, if that was a clone. `subject` names what it should have created.
+    pub fn describe_failed_clone(&self, subject: &str) -> Option<ApiError> {
+        let cause = self.describe_clone_refusal(self.membership.failed_intent)?;
+        let message = format!("{subject} was not created, because {cause}");
+        Some(ErrorCode::FailedPrecondition.with_message(message))
     }
 
     /// Why `intent`, a clone of a snapshot that the replicas have, has failed.
@@ -248,11 +254,15 @@ pub fn get_snapshot_outcome(
             if !cluster.volumes.volume_ids.contains_key(clone_name) {
                 let record = &volume?.record;
                 record.require_not_lost(name)?;
-                if let Some(cause) = record.describe_clone_refusal(record.membership.failed_intent)
-                {
-                    let message = format!("volume {clone_name} was not created, because {cause}");
-                    return Err(ErrorCode::FailedPrecondition.with_message(message));
-                }
+                let subject = format!("volume {clone_name}");
+                let describe_base_failure = || {
+                    let identity =
+                        record.get_snapshot_identity(record.find_ready_snapshot(name).ok()?);
+                    let base = images::find_snapshot_base(cluster, identity)?;
+                    images::describe_failed_clone(cluster, base, &subject)
+                };
+                let error = record.describe_failed_clone(&subject).or_else(describe_base_failure);
+                error.map_or(Ok(()), Err)?;
             }
             get_creation_outcome(cluster, now, clone_name)
         }
@@ -309,7 +319,9 @@ fn apply_intent(cluster: &mut Cluster, now: Instant, id: VolumeId, intent: Inten
         | IntentAction::Seed { .. } => {}
     });
     notify_controller(cluster, id);
-    if let Some(clone) = intent.action.get_clone() {
+    if let IntentAction::Seed { volume, disk } = intent.action {
+        images::complete_seed(cluster, now, id, (volume, disk));
+    } else if let Some(clone) = intent.action.get_clone() {
         let record = cluster.volumes.get(&clone).map(|volume| &volume.record);
         // A clone that was recovered before its source is complete, and needs neither space nor blocks.
         if has_failed
@@ -356,19 +368,25 @@ fn format_recovered_name(id: SnapshotId) -> String {
     format!("recovered-{id}")
 }
 
-fn queue_intent(
+pub(super) fn queue_intent(
     cluster: &mut Cluster,
     now: Instant,
     id: VolumeId,
     action: IntentAction,
 ) -> Result<(), ApiError> {
-    validate_new_intent(cluster, now, id).map(|()| add_intent(cluster, id, action))
+    require_intent_capacity(cluster, now, id, 1).map(|()| add_intent(cluster, id, action))
 }
 
-fn validate_new_intent(cluster: &Cluster, now: Instant, id: VolumeId) -> Result<(), ApiError> {
+/// Succeeds if the volume can queue `intent_count` more intents now.
+pub(super) fn require_intent_capacity(
+    cluster: &Cluster,
+    now: Instant,
+    id: VolumeId,
+    intent_count: usize,
+) -> Result<(), ApiError> {
     let volume = &cluster.volumes[&id];
     require_available(cluster, now, volume)?;
-    if volume.record.intents.len() >= MAX_PENDING_INTENTS {
+    if volume.record.intents.len() + intent_count > MAX_PENDING_INTENTS {
         return Err(ErrorCode::Pending.with_message(format!(
             "volume {} has {MAX_PENDING_INTENTS} unfinished snapshot requests; try again later",
             volume.record.name
@@ -412,7 +430,8 @@ pub fn validate_new_snapshot(
             record.name
         )));
     }
-    validate_new_intent(cluster, now, id)
+    images::require_user_volume(record, "take a snapshot of")?;
+    require_intent_capacity(cluster, now, id, 1)
 }
 
 /// Call [`validate_new_snapshot`] first. A snapshot has the id of the intent that creates it.
@@ -448,44 +467,6 @@ pub fn publish_snapshot(cluster: &mut Cluster, now: Instant, id: VolumeId, publi
     notify_controller(cluster, id);
 }
 
-fn start_clone(
-    cluster: &mut Cluster,
-    now: Instant,
-    source_id: VolumeId,
-    snapshot_name: &str,
-    id: VolumeId,
-    name: &str,
-) -> Result<(), ApiError> {
-    let source = &cluster.volumes[&source_id].record;
-    let snapshot = source.find_ready_snapshot(snapshot_name)?;
-    validate_new_volume(cluster, now, id, name)?;
-    require_available(cluster, now, &cluster.volumes[&source_id])?;
-    let record = VolumeRecord {
-        id,
-        creation_order: get_creation_order(&cluster.term, &cluster.write_queue),
-        name: name.into(),
-        size_bytes: source.get_snapshot_size(snapshot),
-        shard_count: source.shard_count,
-        replica_count: source.replica_count,
-        min_replica_count: source.min_replica_count,
-        io_timeout_ms: source.io_timeout_ms,
-        failure_domain: source.failure_domain,
-        limits: source.limits,
-        controller: cluster.placement.choose_controller()?,
-        clone_source: Some(source_id),
-        ..VolumeRecord::default()
-    };
-    cluster.placement.require_clone_capacity(&cluster.disks, &cluster.volumes, source, &record)?;
-    queue_intent(
-        cluster,
-        now,
-        source_id,
-        IntentAction::Clone { snapshot: snapshot.id, volume: id },
-    )?;
-    add_volume(cluster, now, record);
-    Ok(())
-}
-
 /// The clone is placed on every disk of its source. Those outside the healthy set may hold a store
 /// from an interrupted attempt or, if this record is old, the clone's latest writes.
 pub(super) fn complete_clone(
@@ -518,11 +499,10 @@ pub(super) fn complete_clone(
     let healthy_set = source.membership.healthy_set.clone();
     // Under a record that may be old, the clone may have completed earlier and rebuilt any replica.
     let is_new = !cluster.is_record_suspect(source_id) && !cluster.recovery.is_recovering(id);
-    let replicas = Vec::from_iter(disks.into_iter().map(|disk| ReplicaRecord {
-        is_queued: is_new
-            && !healthy_set.contains(&disk)
-            && !cluster.disks[&disk].reports_store(id),
-        ..ReplicaRecord::new(disk)
+    let replicas = Vec::from_iter(disks.into_iter().map(|disk| {
+        let is_queued =
+            is_new && !healthy_set.contains(&disk) && !cluster.disks[&disk].reports_store(id);
+        cluster.volumes[&id].record.build_replica(disk, is_queued)
     }));
     let shard_count = cluster.volumes[&id].record.shard_count;
     cluster.volumes.store_membership(

@@ -119,6 +119,8 @@ pub fn explain_volume_state(cluster: &Cluster, volume: &Volume) -> String {
                 "the rebuild on node {node} waits for free space at {:?}",
                 disk.record.path
             ));
+        } else if record.awaits_seed(id) {
+            reasons.push(format!("the rebuild on node {node} waits for the volume's base there"));
         } else if disk.is_reachable() && volume.is_available() && !volume.is_kept(id) {
             reasons.push(format!("the rebuild on node {node} is queued, and starts by itself"));
         }

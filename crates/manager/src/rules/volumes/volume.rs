@@ -20,6 +20,10 @@ pub struct Volume {
     pub observation: Option<Observation>,
     /// The space that a new replica needs. It is 0 until a member has reported in this term.
     pub data_bytes: u64,
+    /// The part of that which is in no file of another volume, on the member that shares most.
+    pub unshared_bytes: u64,
+    /// The size of the files that this member shares.
+    pub shared_bytes: u64,
     /// When the volume was last available, or last got a new chance to become so.
     pub last_available_at: Instant,
     /// The controller node's assignments counter at the volume's latest change.
@@ -47,6 +51,8 @@ impl Volume {
             record,
             observation: None,
             data_bytes: 0,
+            unshared_bytes: 0,
+            shared_bytes: 0,
             last_available_at: now,
             assignments_counter: 0,
             accepted_loss: None,
@@ -100,11 +106,17 @@ impl Volume {
     pub fn update_data_bytes(&mut self) {
         let replicas = self.get_status().into_iter().flat_map(|status| &status.replicas);
         let members = replicas.filter(|replica| replica.state == ReplicaState::Healthy);
-        let used_bytes =
-            members.map(|replica| replica.statistics.used_bytes).filter(|bytes| *bytes > 0).min();
+        let usages =
+            members.map(|replica| &replica.statistics).filter(|usage| usage.used_bytes > 0);
+        let used_bytes = usages.clone().map(|usage| usage.used_bytes).min();
+        let shared_bytes = usages.clone().map(|usage| usage.shared_bytes).max();
+        let unshared_bytes =
+            usages.map(|usage| usage.used_bytes.saturating_sub(usage.shared_bytes)).min();
         // A store's usage includes borrowed space, which a copy does not need.
         let max_bytes =
             self.record.size_bytes.saturating_mul(self.record.snapshots.len() as u64 + 1);
         self.data_bytes = used_bytes.map_or(self.data_bytes, |bytes| bytes.min(max_bytes));
+        self.unshared_bytes = unshared_bytes.unwrap_or(self.unshared_bytes).min(self.data_bytes);
+        self.shared_bytes = shared_bytes.unwrap_or(self.shared_bytes);
     }
 }

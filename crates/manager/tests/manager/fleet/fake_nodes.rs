@@ -230,7 +230,9 @@ impl Fleet {
             {
                 membership.failed_intent = intent.id;
             }
-            if let IntentAction::Clone { volume, .. } = intent.action {
+            if let IntentAction::Seed { volume, disk } = intent.action {
+                self.create_store(disk, volume);
+            } else if let Some(volume) = intent.action.get_clone() {
                 membership.healthy_set.iter().for_each(|disk| self.create_store(*disk, volume));
             }
         }

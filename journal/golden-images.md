@@ -1,0 +1,48 @@
+# Golden images: clones that stay thin on every disk
+
+## The problem
+
+In release 0.5.0, a clone was a set of hard links on the disks of its source. That had three costs.
+
+- **Each clone rewrote the index.** Its first merge dropped the source's other snapshots, and copied every page. A clone of 4 GiB wrote 16.9 MiB on each replica,
+  and took 22 MiB of memory. Deleting a snapshot that differed by 1 MiB wrote 16.8 MiB for the same reason.
+- **All clones of an image stayed on three disks,** whatever the cluster's size.
+- **A repair or a drain gave each clone [a full copy](bugs/rebuild-multiplies-clone-space.md).**
+
+## The store
+
+A merge now refers to an input page that it would not change, instead of copying it (`index/page_reuse.rs`). Runs could already span several index files, so the format is unchanged.
+The index cache keys the pages of a file with several links by its inode, so the clones on a disk share them. Keying by checksum alone was rejected,
+because a tenant can influence the bytes of a page, and the checksum is not cryptographic.
+
+## Where a base lives
+
+| Option | Verdict |
+|---|---|
+| One internal volume with a replica on every disk that needs the base | Rejected. Each shard would hold a link to every such disk, each erasure check would read all of them, the failure domain rules would need exceptions, and one controller would serialize every clone. |
+| No base volume: a new replica is cloned from any sibling on its disk | Rejected. The sibling's head changes, its controller is busy with a tenant, and an image needs a holder anyway. |
+| A shared store for all volumes of a disk, with reference counts | Rejected. It is a new format, and one damaged count would affect every volume. |
+| Several ordinary volumes with the same immutable contents | Built. Repair, scrub, drain, salvage and metadata recovery apply unchanged. |
+
+A further base volume is a clone of an existing one, and ordinary moves take its replicas to the disks that lack the base. So spreading needs no new copy path.
+An image is a name in the record of each base volume. The stores hold copies of those records, so a recovery from empty metadata finds the images too.
+
+## Seeds
+
+A seed is a clone of a base volume's store, under the id of the volume that will be rebuilt there. It has a lineage that ranks like an empty store, so
+no takeover and no salvage can choose it. The rebuild compares every block as it does for any stale replica. A wrong seed therefore costs only space and time.
+
+The first design let the target create its own seed. That fails because the source store must stop writing to the files that it shares, and only its own
+controller can order that. So a seed is an intent of the base volume, and the manager hides the new replica from the clone's controller until the intent ends, or for 30 s.
+
+## Measurements
+
+A Linux guest booted under QEMU from two clones of an imported, compressed qcow2 file, through SeaBIOS and SYSLINUX. Each verified a file of 20 MiB on its ext4 root,
+and kept its own count of boots.
+
+## What remains
+
+- A base never leaves a disk while its image or a clone exists.
+- The scrub and the erasure check of each clone read the shared blocks again. A verified-at time for each shared file would avoid that.
+- A store that was discarded for damage is rebuilt without a seed.
+- A seed can hold a block that every member of its clone has lost. It is then kept like any stale replica, until `volume accept-loss`.
