@@ -23,7 +23,9 @@ mod volume;
 pub use copy_budget::CopyBudget;
 pub use directory_locks::DirectoryLocks;
 pub use exchange::{ClientId, LinkId, ShardCommand, ShardReply, ShardReport, ShardRequest};
-pub use replica::{LoadMeters, ReplicaAction, ReplicaShard, ReplicaShardConfig, Witness};
+pub use replica::{
+    LoadMeters, ReceivedRequest, ReplicaAction, ReplicaShard, ReplicaShardConfig, Witness,
+};
 pub use router::{RequestRouter, RouterAction, RouterConfig};
 pub use shard::{ShardAction, ShardController, ShardLimits};
 pub use striping::STRIPE_BYTES;

@@ -5,6 +5,7 @@ mod inspector;
 mod load_reporter;
 mod opening;
 mod pending_flushes;
+mod received_request;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
@@ -15,7 +16,7 @@ use pipevol_protocol::{
     VerifiedRequest,
 };
 use pipevol_store::disk::{DiskRequest, DiskRequestId, DiskResult};
-use pipevol_store::staging::StagingRing;
+use pipevol_store::staging::{StagedCopies, StagingRing};
 use pipevol_store::{IndexCache, MaintenanceBudget, SpaceBudget, Store, StoreEvent, StoreTuning};
 
 use self::continuity::ContinuityTracker;
@@ -24,6 +25,7 @@ use self::inspector::Inspector;
 pub use self::load_reporter::LoadMeters;
 use self::load_reporter::LoadReporter;
 use self::pending_flushes::PendingFlushes;
+pub use self::received_request::ReceivedRequest;
 use crate::directory_locks::{DirectoryLock, DirectoryLocks};
 use crate::exchange::LinkId;
 use crate::timing::DEPARTURE_TIMEOUT;
@@ -156,10 +158,10 @@ impl ReplicaShard {
         &mut self,
         now: Instant,
         link: LinkId,
-        frame: Frame<VerifiedRequest>,
+        frame: Frame<impl Into<ReceivedRequest>>,
     ) {
-        let epoch = frame.epoch;
-        let result = match (frame.message.into_intact_request(), &self.session) {
+        let (epoch, ReceivedRequest { request, copies }) = (frame.epoch, frame.message.into());
+        let result = match (request.into_intact_request(), &self.session) {
             _ if self.lifecycle != Lifecycle::Running => {
                 return self.actions.push_back(ReplicaAction::Close { link });
             }
@@ -167,7 +169,7 @@ impl ReplicaShard {
                 if session.is_open && session.fence.epoch == epoch {
                     let cause = "block data does not match its checksum";
                     let request = request.ok_or_else(|| Refusal::InvalidRequest(cause.to_owned()));
-                    request.and_then(|request| self.execute_request(now, link, request))
+                    request.and_then(|request| self.execute_request(now, link, request, copies))
                 } else {
                     Err(Refusal::InvalidRequest(format!("epoch {epoch} is not open on this link")))
                 }
@@ -321,6 +323,7 @@ impl ReplicaShard {
         now: Instant,
         link: LinkId,
         request: Request,
+        copies: StagedCopies,
     ) -> Result<(), Refusal> {
         if let Request::Store(request) = &request
             && let Some(report) = self.load_reporter.record_request(now, &self.config, request)
@@ -366,8 +369,8 @@ impl ReplicaShard {
                     ));
                 }
                 session.last_sequence.0 += mutations.len() as u64;
-                self.get_store()
-                    .handle_request(now, StoreRequest::Mutate { first_sequence, mutations });
+                let request = StoreRequest::Mutate { first_sequence, mutations };
+                self.get_store().handle_copied_request(now, request, copies);
             }
             Request::Store(_) if self.recipients.len() >= MAX_PENDING_REPLY_COUNT => {
                 return refuse("too many requests are outstanding");

@@ -8,7 +8,8 @@ use pipevol_protocol::{
     DiskId, Epoch, Frame, OpenRequest, Refusal, Request, Response, ShardKey, VerifiedRequest,
 };
 use pipevol_replication::{
-    DirectoryLocks, LinkId, LoadMeters, ReplicaAction, ReplicaShard, ReplicaShardConfig, Witness,
+    DirectoryLocks, LinkId, LoadMeters, ReceivedRequest, ReplicaAction, ReplicaShard,
+    ReplicaShardConfig, Witness,
 };
 use pipevol_store::staging::StagingRing;
 use pipevol_store::{IndexCache, MaintenanceBudget, SpaceBudget};
@@ -159,6 +160,12 @@ impl ReplicaNode {
                     shard.handle_link_closed(link);
                     break;
                 };
+                let mut frame = frame.map_message(ReceivedRequest::from);
+                // A link's subtask copies the blocks, and its owner does not.
+                let ring = self.staging_rings.get(&self.disk.image.id);
+                if let Some(ring) = ring.filter(|_| frame.number % 8 < 4) {
+                    frame.message.copy_blocks(ring);
+                }
                 shard.handle_verified_request(now, link, frame);
             }
         }
