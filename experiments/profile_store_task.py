@@ -20,8 +20,8 @@ STORE_TASK = "replica::shard_task::ShardTask"
 PARTS = {
     "checkpoint": r"checkpoint|maintenance::run|index::object|index::reader",
     "link": r"network::|VerifiedRequest",
-    "verify": r"is_intact|XxHash3_64.*oneshot.*\n(.*\n)?.*(execute_request|visit_data)",
-    "stage": r"stage_batch|staging::",
+    "verify": r"is_intact|visit_data",
+    "stage": r"stage_batch|staging::|memmove.*\n.*seal_batch",
     "pwritev": r"pwritev|write_range",
     "memtable": r"memtable::|block_map|apply_operation|prefetch_writes",
     "slots": r"space::slots|space::bitmap",
@@ -68,7 +68,7 @@ def main() -> None:
             windows[pid, time_us // WINDOW_US][part] += 1
             own_frames = [frame[-70:] for frame in frames[1:] if "pipevol" in frame]
             functions[f"{part}: {frames[0][-70:]} < {''.join(own_frames[:1])}"] += 1
-        elif match := re.search(r"WriteTask|JournalTask|pipevol_store", stack):
+        elif match := re.search(r"WriteTask|JournalTask|LinkTask", stack):
             elsewhere[match[0]] += 1
     replica_count = len({pid for pid, _ in windows})
     scale = SAMPLE_PERIOD_US / (replica_count * options.rate * options.duration)

@@ -3,7 +3,7 @@
 //! [`ChannelSet`] has the rules for their order and their failures. This module moves frames between it and
 //! the sockets, and decides which connections get a subtask. See `journal/channels.md`.
 
-use pipevol_io::{Context, Link, LinkError, OffloadableLink};
+use pipevol_io::{Context, Link, LinkError, MessageHook, OffloadableLink};
 use pipevol_protocol::{Frame, Message, Request, Response};
 use pipevol_replication::channels::{
     ChannelError, ChannelEvent, ChannelSet, ConnectionId, ReceivedMessage, SentMessage,
@@ -31,6 +31,7 @@ pub enum LinkFailure {
 /// after a failure.
 pub struct LinkConnections<S, R> {
     context: Context,
+    hook: Option<MessageHook<R>>,
     channels: ChannelSet<S, R>,
     connections: Vec<LinkConnection<S, R>>,
     /// The connection of this turn's latest data frames, and their block count.
@@ -64,6 +65,7 @@ impl<S: SentMessage, R: ReceivedMessage> LinkConnections<S, R> {
         let link = OffloadableLink::new(context, link);
         Self {
             context: context.clone(),
+            hook: None,
             channels,
             connections: vec![LinkConnection { id: ConnectionId::FIRST, link, permit: None }],
             batch: None,
@@ -73,8 +75,15 @@ impl<S: SentMessage, R: ReceivedMessage> LinkConnections<S, R> {
         }
     }
 
+    /// The subtasks of this link's connections call `hook`.
+    pub fn with_hook(mut self, hook: Option<MessageHook<R>>) -> Self {
+        self.connections.iter_mut().for_each(|entry| entry.link.hook = hook.clone());
+        Self { hook, ..self }
+    }
+
     fn add_channel(&mut self, id: ConnectionId, link: Link, permit: ChannelPermit) {
         let mut link = OffloadableLink::new(&self.context, link);
+        link.hook = self.hook.clone();
         link.set_offloaded(self.is_offloaded);
         self.connections.push(LinkConnection { id, link, permit: Some(permit) });
     }

@@ -14,6 +14,9 @@ use crate::{Context, Task, Turn, lock_mutex};
 /// The task does not read while it has received this much since its owner last took the frames.
 const MAX_RECEIVED_BYTES: usize = 1 << 20;
 
+/// Further work on each received message, while its bytes are in the cache of the subtask's CPU.
+pub type MessageHook<R> = Arc<dyn Fn(&mut R) + Send + Sync>;
+
 /// `S` is the message that the owner sends, and `R` the one that it receives.
 pub(super) struct SharedLink<S, R> {
     /// Locked for each whole turn of the task, so whoever takes it finds every frame in `queues`.
@@ -58,14 +61,19 @@ impl<S, R> Default for Queues<S, R> {
 pub(super) struct LinkTask<S, R> {
     shared: Arc<SharedLink<S, R>>,
     owner: Waker,
+    hook: Option<MessageHook<R>>,
     outgoing: Vec<Frame<S>>,
     incoming: VecDeque<Frame<R>>,
 }
 
 impl<S: Message + Send + 'static, R: Message + Send + 'static> LinkTask<S, R> {
-    pub fn new(shared: Arc<SharedLink<S, R>>, owner: &Context) -> Self {
+    pub fn new(
+        shared: Arc<SharedLink<S, R>>,
+        owner: &Context,
+        hook: Option<MessageHook<R>>,
+    ) -> Self {
         let owner = owner.get_waker().clone();
-        Self { shared, owner, outgoing: Vec::new(), incoming: VecDeque::new() }
+        Self { shared, owner, hook, outgoing: Vec::new(), incoming: VecDeque::new() }
     }
 
     /// Makes at most one bounded write and one bounded read. Returns the length of the read.
@@ -74,7 +82,8 @@ impl<S: Message + Send + 'static, R: Message + Send + 'static> LinkTask<S, R> {
         // A peer that refuses a link closes it, so its last frame must be read although the send fails.
         let send_result = link.send_batch();
         let received_bytes = if may_receive { link.receive()? } else { 0 };
-        while let Some(frame) = link.poll_frame()? {
+        while let Some(mut frame) = link.poll_frame()? {
+            self.hook.iter().for_each(|hook| hook(&mut frame.message));
             self.incoming.push_back(frame);
         }
         send_result.map(|_| received_bytes)

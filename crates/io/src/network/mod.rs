@@ -21,6 +21,7 @@ pub use connection::Connection;
 pub use handshake::{AcceptedLink, HandshakeError, LinkStream, LinkTarget};
 pub use handshake_set::HandshakeSet;
 pub use link::{Link, LinkConnector, LinkError};
+pub use link_task::MessageHook;
 pub use listener::LinkListener;
 pub use offloadable_link::OffloadableLink;
 pub use receive_buffer::ReceiveBuffer;

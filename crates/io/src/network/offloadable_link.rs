@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use pipevol_protocol::{Frame, Message};
 
-use super::link_task::{LinkTask, SharedLink};
+use super::link_task::{LinkTask, MessageHook, SharedLink};
 use super::{Link, LinkError};
 use crate::{Context, lock_mutex};
 
@@ -17,6 +17,8 @@ use crate::{Context, lock_mutex};
 pub struct OffloadableLink<S, R> {
     context: Context,
     location: Location<S, R>,
+    /// Only a subtask calls it.
+    pub hook: Option<MessageHook<R>>,
     /// Received by a subtask, and older than any frame in the link.
     incoming: VecDeque<Frame<R>>,
     /// It follows the frames in `incoming`.
@@ -65,6 +67,7 @@ impl<S: Message + Send + 'static, R: Message + Send + 'static> OffloadableLink<S
         Self {
             context: context.clone(),
             location: Location::Owner(link),
+            hook: None,
             incoming: VecDeque::new(),
             error: None,
         }
@@ -100,7 +103,7 @@ impl<S: Message + Send + 'static, R: Message + Send + 'static> OffloadableLink<S
         let spawned = self.context.spawn_subtask(|context| {
             link.iter_mut().try_for_each(|link| link.move_to_task(context))?;
             (*lock_mutex(&shared.link), task_context) = (link.take(), Some(context.clone()));
-            Ok(LinkTask::new(shared.clone(), &self.context))
+            Ok(LinkTask::new(shared.clone(), &self.context, self.hook.clone()))
         });
         if let Some(mut link) = link {
             tracing::debug!(error = ?spawned.err(), "a link stays with its owner");

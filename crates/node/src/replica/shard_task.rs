@@ -6,14 +6,17 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use pipevol_io::{
-    Context, DiskQueue, Link, LinkError, LinkStream, OffloadPolicy, Task, Turn, lock_mutex,
+    Context, DiskQueue, Link, LinkError, LinkStream, MessageHook, OffloadPolicy, Task, Turn,
+    lock_mutex,
 };
 use pipevol_protocol::{
     DiskId, Epoch, Frame, JoinRequest, Message, Request, Response, ShardKey, StageScope,
-    StoreSummary, VerifiedRequest,
+    StoreSummary,
 };
 use pipevol_replication::channels::ChannelError;
-use pipevol_replication::{LinkId, ReplicaAction, ReplicaShard, ReplicaShardConfig};
+use pipevol_replication::{
+    LinkId, ReceivedRequest, ReplicaAction, ReplicaShard, ReplicaShardConfig,
+};
 use tokio::sync::mpsc;
 
 use super::disk_monitor::DiskMonitor;
@@ -62,13 +65,15 @@ pub(super) struct ShardTask {
     witness: SharedWitness,
     disk_queue: DiskQueue,
     offload_policy: OffloadPolicy,
+    /// Copies the blocks of a request to the staging ring.
+    staging_hook: Option<MessageHook<ReceivedRequest>>,
     monitor: Arc<DiskMonitor>,
     summaries: SummarySender,
     context: Context,
 }
 
 struct LinkEntry {
-    link: LinkConnections<Response, VerifiedRequest>,
+    link: LinkConnections<Response, ReceivedRequest>,
     timer: LinkTimer,
     /// Set once the shard has closed the link.
     close_deadline: Option<Instant>,
@@ -119,7 +124,11 @@ impl ShardTask {
         summaries: SummarySender,
         guard: impl Send + Sync + 'static,
     ) -> io::Result<Self> {
+        let staging_hook = (config.staging_ring.clone()).map(|ring| {
+            Arc::new(move |request: &mut ReceivedRequest| request.copy_blocks(&ring)) as _
+        });
         Ok(Self {
+            staging_hook,
             disk_queue: DiskQueue::new(context, monitor.directory.disk.clone(), config.key, guard)?,
             offload_policy: OffloadPolicy::new(Instant::now()),
             key: config.key,
@@ -135,7 +144,9 @@ impl ShardTask {
 
     fn add_link(&mut self, now: Instant, stream: LinkStream, frame: Frame<Request>) {
         let link = match Link::new(&self.context, stream) {
-            Ok(link) => LinkConnections::new(&self.context, link),
+            Ok(link) => {
+                LinkConnections::new(&self.context, link).with_hook(self.staging_hook.clone())
+            }
             Err(error) => return tracing::warn!(%error, "cannot register a link"),
         };
         self.last_link_id = self.last_link_id.successor();
