@@ -215,7 +215,16 @@ impl Log {
     ) -> Option<Bytes> {
         let copy = self.open.staged_copy.take();
         let is_allocated = has_log_space && !self.open.needs_allocation;
-        let (ring, store) = self.staging.as_ref().filter(|_| is_allocated)?;
+        let (ring, store) = self.staging.as_ref()?;
+        if !is_allocated {
+            let unwritten_count = self.appended.block_count - self.writeback.count_written_blocks();
+            tracing::debug!(
+                has_log_space,
+                unwritten_count,
+                "a batch without allocated space is not staged"
+            );
+            return None;
+        }
         let block_count = self.open.block_count.try_into().ok()?;
         let header = EntryHeader::new(*store, start, record.clone(), block_count);
         let checkpoint_log_number = context.superblock.borrow().get_synced_log_number();
