@@ -10,6 +10,7 @@ use pipevol_protocol::{Mutation, OperationError, Position, Round, Sequence};
 
 use super::log::count_data_blocks;
 use super::outbox::{Outbox, RequestKind};
+use super::retained_memory::BlockPacker;
 use crate::exchange::Requester;
 
 /// A sync is requested once this fraction of the limit is retained, or `MAX_SYNC_THRESHOLD_BLOCKS`. The rest of the
@@ -33,6 +34,7 @@ pub(super) struct Durability {
     /// `retained` follows it without a gap.
     released: Position,
     retained: VecDeque<Mutation>,
+    packer: BlockPacker,
     /// The last mutation that was ever retained in the epoch.
     acknowledged: Sequence,
     /// The end of the last flush or FUA write that completed, until it is taken for the members to record.
@@ -116,6 +118,7 @@ impl Durability {
     }
 
     pub fn retain_mutation(&mut self, sequence: Sequence, mutation: Mutation) {
+        self.packer.pack_blocks(&mut self.retained, self.retained_block_count, &mutation);
         self.retained_block_count += get_retention_cost(&mutation);
         self.retained.push_back(mutation);
         self.acknowledged = sequence;

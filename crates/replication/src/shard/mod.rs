@@ -26,6 +26,7 @@ mod read_window;
 mod reads;
 mod rebuild;
 mod replica_set;
+mod retained_memory;
 mod scan;
 mod takeover;
 mod target_lag;
