@@ -15,7 +15,6 @@ from collections.abc import Iterator
 SAMPLE_PERIOD_US = 50
 WINDOW_US = 2000
 SATURATED_SHARE = 0.9
-STORE_TASK = "replica::shard_task::ShardTask"
 # The first pattern that matches any frame of a sample names its part.
 PARTS = {
     "checkpoint": r"checkpoint|maintenance::run|index::object|index::reader",
@@ -50,12 +49,14 @@ def main() -> None:
     parser.add_argument("pids")
     parser.add_argument("--rate", type=int, required=True, help="the load's writes/s")
     parser.add_argument("--duration", type=float, default=1.5)
+    parser.add_argument("--task", default="replica::shard_task::ShardTask")
     parser.add_argument("--functions", type=int, default=0, help="print this many, with a caller")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
         record = f"perf record -q -N -g -e cpu-clock -c {SAMPLE_PERIOD_US * 1000} -p {options.pids}"
         command = f"{record} -o {directory}/data -- sleep {options.duration}"
-        subprocess.run(command.split(), check=True)
+        # perf fails if one of the threads exits while it starts.
+        any(subprocess.run(command.split(), check=False).returncode == 0 for _ in range(5))
         command = f"perf script -i {directory}/data -F pid,time,ip,sym --no-inline"
         text = subprocess.run(command.split(), check=True, capture_output=True, text=True).stdout
     windows: dict[tuple[int, int], Counter[str]] = defaultdict(Counter)
@@ -63,7 +64,7 @@ def main() -> None:
     elsewhere: Counter[str] = Counter()
     for pid, time_us, frames in iter_samples(text):
         stack = "\n".join(frames)
-        if STORE_TASK in stack:
+        if options.task in stack:
             part = next(name for name, pattern in PARTS.items() if re.search(pattern, stack))
             windows[pid, time_us // WINDOW_US][part] += 1
             own_frames = [frame[-70:] for frame in frames[1:] if "pipevol" in frame]
