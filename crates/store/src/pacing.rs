@@ -2,6 +2,7 @@
 //!
 //! The replicas of a shard reach each checkpoint at the same write, and so can the stores of a disk. Run at
 //! full speed, those checkpoints occupy the event loops for several milliseconds, which sets the tail latency.
+//! Under a heavy load, each written block pays for an equal share of the work. See `journal/store-task.md`.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -12,9 +13,14 @@ use crate::context::Context;
 use crate::maintenance::{MemtableLevel, get_memtable_level};
 use crate::space::monitor::Pressure;
 
-/// A store gets a slice after this many written blocks in any case, so that maintenance keeps up.
-const BLOCKS_PER_SLICE: u64 = 128;
-/// Otherwise, this is the least time between two slices of a store, and of a disk. A slice takes about 200 µs,
+/// A checkpoint should end after this share of the writes until the next one. A longer one would leave no margin, and
+/// would hold back the replaced slots.
+const CHECKPOINT_PERCENT: u64 = 65;
+/// The bounds and the initial value of the estimated work that a written block pays for.
+const MIN_NS_PER_BLOCK: u64 = 250;
+const MAX_NS_PER_BLOCK: u64 = 2000;
+const INITIAL_NS_PER_BLOCK: u64 = 625;
+/// With fewer writes, this is the least time between two slices of a store, and of a disk. A slice takes about 200 µs,
 /// and an event loop that is 70% busy must have time for those of all its stores. See `journal/wake-ups.md`.
 const STORE_SLICE_INTERVAL: Duration = Duration::from_millis(3);
 const DISK_SLICE_INTERVAL: Duration = Duration::from_micros(750);
@@ -72,18 +78,42 @@ impl MaintenanceBudget {
     }
 }
 
+/// Since the store opened.
+#[derive(Clone, Copy, Default)]
+struct WorkCounts {
+    block_count: u64,
+    paced_work_ns: u64,
+}
+
+impl WorkCounts {
+    fn measure(context: &Context) -> Self {
+        let block_count = context.log.borrow().appended.block_count;
+        Self { block_count, paced_work_ns: context.scheduler.get_paced_work_ns() }
+    }
+}
+
 pub struct Pacer {
     pub budget: MaintenanceBudget,
     reserved_at: Instant,
-    /// The store's written block count at its last slice.
-    slice_block_count: u64,
+    ns_per_block: u64,
+    /// At the last slice. Its work includes what the blocks before it had paid for.
+    slice_start: WorkCounts,
+    /// The number of the current log, and the counts at its start.
+    period_start: (u64, WorkCounts),
     /// When to call [`Self::pace_release`] again.
     pub release_retry_at: Option<Instant>,
 }
 
 impl Pacer {
     pub fn new(now: Instant, budget: MaintenanceBudget) -> Self {
-        Self { budget, reserved_at: now, slice_block_count: 0, release_retry_at: None }
+        Self {
+            budget,
+            reserved_at: now,
+            ns_per_block: INITIAL_NS_PER_BLOCK,
+            slice_start: WorkCounts::default(),
+            period_start: Default::default(),
+            release_retry_at: None,
+        }
     }
 
     /// Decides whether the next round of maintenance may punch holes and remove files, which the file system
@@ -99,24 +129,58 @@ impl Pacer {
         if !context.scheduler.is_paced_task_waiting() {
             return None;
         }
-        let block_count = context.log.borrow().appended.block_count;
-        let may_wait = block_count < self.slice_block_count + BLOCKS_PER_SLICE
+        let may_wait = self.compute_credit_ns(context) == 0
             && get_memtable_level(context) == MemtableLevel::Normal;
         let idle_at = self.budget.0.lock().idle_at.filter(|_| may_wait);
         Some(idle_at.map_or(now, |idle_at| idle_at.min(self.reserved_at)))
     }
 
-    pub fn handle_timeout(&mut self, now: Instant, context: &Context) {
+    /// Returns the estimated work that the store's tasks may do until the next call.
+    pub fn handle_timeout(&mut self, now: Instant, context: &Context) -> usize {
         self.release_retry_at.take_if(|retry_at| *retry_at <= now);
         if self.budget.has_backlog(now) {
             context.defragmenter.borrow_mut().record_backlog(&context.tuning);
         }
-        if self.get_slice_time(now, context).is_some_and(|slice_at| slice_at <= now) {
-            if self.reserved_at <= now {
-                self.reserved_at = self.budget.reserve_slice(now);
-            }
-            self.slice_block_count = context.log.borrow().appended.block_count;
-            context.scheduler.resume_paced_task();
+        let full_ns = context.tuning.slice_ns;
+        if self.get_slice_time(now, context).is_none_or(|slice_at| slice_at > now) {
+            return full_ns;
+        }
+        context.scheduler.resume_paced_task();
+        let credit_ns = self.compute_credit_ns(context).min(full_ns as u64);
+        self.slice_start = WorkCounts::measure(context);
+        self.slice_start.paced_work_ns += credit_ns;
+        self.update_rate(context);
+        if credit_ns > 0 && get_memtable_level(context) == MemtableLevel::Normal {
+            self.reserved_at = self.reserved_at.max(now + STORE_SLICE_INTERVAL);
+            return credit_ns as usize;
+        }
+        if self.reserved_at <= now {
+            self.reserved_at = self.budget.reserve_slice(now);
+        }
+        full_ns
+    }
+
+    /// The work that written blocks have paid for, and that has not run. A step that exceeds its slice delays the next.
+    fn compute_credit_ns(&self, context: &Context) -> u64 {
+        let (start, current) = (self.slice_start, WorkCounts::measure(context));
+        let paid_ns = (current.block_count - start.block_count) * self.ns_per_block;
+        paid_ns.saturating_sub(current.paced_work_ns.saturating_sub(start.paced_work_ns))
+    }
+
+    /// The previous checkpoints predict the next one. The rate falls slowly, because only some of them merge bases.
+    fn update_rate(&mut self, context: &Context) {
+        let (number, current) =
+            (context.log.borrow().appended.log.number, WorkCounts::measure(context));
+        if number == self.period_start.0 {
+            return;
+        }
+        let (_, start) = std::mem::replace(&mut self.period_start, (number, current));
+        let block_count = current.block_count - start.block_count;
+        if block_count >= context.tuning.min_memtable_entries {
+            let work_ns = current.paced_work_ns - start.paced_work_ns;
+            let needed_ns = work_ns * 100 / (block_count * CHECKPOINT_PERCENT);
+            self.ns_per_block =
+                needed_ns.max(self.ns_per_block * 7 / 8).clamp(MIN_NS_PER_BLOCK, MAX_NS_PER_BLOCK);
         }
     }
 }

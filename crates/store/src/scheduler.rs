@@ -41,6 +41,7 @@ struct State {
     /// This task gets a slice only from [`Scheduler::resume_paced_task`].
     paced_task: Option<TaskId>,
     is_paced_task_waiting: bool,
+    paced_work_ns: u64,
     retry_count: u64,
     needs_retry: bool,
 }
@@ -139,6 +140,9 @@ impl Scheduler {
     pub fn record_work(&self, estimated_ns: usize) {
         let state = &mut *self.0.borrow_mut();
         state.remaining_ns = state.remaining_ns.saturating_sub(estimated_ns);
+        if state.paced_task == Some(state.current) {
+            state.paced_work_ns += estimated_ns as u64;
+        }
         #[cfg(test)]
         {
             let (peak_ns, current_ns) = &mut state.slice_work_ns;
@@ -176,6 +180,11 @@ impl Scheduler {
         let state = &mut *self.0.borrow_mut();
         (state.paced_task, state.is_paced_task_waiting) = (None, false);
         output
+    }
+
+    /// The total estimated work of all paced tasks.
+    pub fn get_paced_work_ns(&self) -> u64 {
+        self.0.borrow().paced_work_ns
     }
 
     pub fn is_paced_task_waiting(&self) -> bool {

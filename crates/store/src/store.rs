@@ -208,8 +208,8 @@ impl Store {
     /// Runs one slice of background work.
     pub fn handle_timeout(&mut self, now: Instant) {
         self.timers.handle_timeout(now, &self.context);
-        self.pacer.handle_timeout(now, &self.context);
-        self.context.scheduler.start_slice(self.context.tuning.slice_ns);
+        let slice_ns = self.pacer.handle_timeout(now, &self.context);
+        self.context.scheduler.start_slice(slice_ns);
         self.admission.is_deferred = false;
         self.advance(now);
     }
@@ -333,6 +333,11 @@ impl Store {
     #[cfg(test)]
     pub(crate) fn get_peak_slice_ns(&self) -> usize {
         self.context.scheduler.get_peak_slice_ns()
+    }
+
+    #[cfg(test)]
+    pub(crate) fn get_paced_work_ns(&self) -> u64 {
+        self.context.scheduler.get_paced_work_ns()
     }
 
     pub fn get_fence(&self) -> Fence {

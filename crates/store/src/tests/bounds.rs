@@ -564,6 +564,25 @@ fn write_cancels_the_release_of_an_idle_store() {
 }
 
 #[test]
+fn checkpoints_spread_over_most_writes_and_end_before_the_next_is_due() {
+    let mut driver = open_filled(GIB, build_options(StoreTuning::default(), 256 * MIB));
+    let (mut random, mut batch_costs_ns) = (SmallRng::seed_from_u64(1), Vec::new());
+    for _ in 0..8192 {
+        // 256,000 writes/s, so that few slices come from the clock.
+        driver.now += std::time::Duration::from_micros(125);
+        let work_ns = driver.store.get_paced_work_ns();
+        driver.apply_mutations((0..32).map(|_| build_write(random.random_range(0..1 << 18), 0)));
+        batch_costs_ns.push(driver.store.get_paced_work_ns() - work_ns);
+    }
+    // Each window is 4 ms, and the first half lets the rate settle.
+    let windows = batch_costs_ns[4096..].chunks(32).map(|costs| costs.iter().sum::<u64>() / 1024);
+    let mut block_costs_ns = Vec::from_iter(windows);
+    block_costs_ns.sort_unstable();
+    let mean_ns = block_costs_ns.iter().sum::<u64>() / 128;
+    assert!(mean_ns > 200 && block_costs_ns[127] < mean_ns * 2, "{block_costs_ns:?}");
+}
+
+#[test]
 fn merges_whose_pages_miss_the_cache_do_not_share_one_slice() {
     let mut driver = open_filled(2 * GIB, build_options(StoreTuning::default(), 8 * MIB));
     write_randomly(&mut driver, 2 * GIB, GIB / 2, |_| {});
