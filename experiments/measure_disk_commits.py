@@ -31,7 +31,9 @@ def time_synced_write(directory: Path) -> float:
     """Returns the median in milliseconds."""
     job = "--name=synced --size=16M --overwrite=1 --rw=write --bs=4k --direct=1 --sync=dsync"
     command = f"fio {job} --directory={directory} --time_based --runtime=1 --output-format=json"
-    write: dict[str, Any] = json.loads(run_command(command, directory))["jobs"][0]["write"]
+    write: dict[str, Any] = json.loads(run_command(command, directory))["jobs"][0][
+        "write"
+    ]
     return float(write["clat_ns"]["percentile"]["50.000000"]) / 1e6
 
 
@@ -39,7 +41,9 @@ def read_cpu_seconds(pids: list[int]) -> float:
     return sum(time.clock_gettime(~pid << 3 | 2) for pid in pids)
 
 
-def run_trials(options: argparse.Namespace, directory: Path, disk_directory: Path) -> None:
+def run_trials(
+    options: argparse.Namespace, directory: Path, disk_directory: Path
+) -> None:
     def run_pipevol(arguments: str) -> str:
         return run_command(f"{options.binary} {arguments}", directory)
 
@@ -72,7 +76,9 @@ def main() -> None:
     parser.add_argument("--disk-directory", required=True)
     parser.add_argument("--create", default="", help="flags of `volume create`")
     parser.add_argument("--switches", default="", help="sets such as `a=1,b=2`")
-    parser.add_argument("--duration", type=int, default=2, help="seconds for each trial")
+    parser.add_argument(
+        "--duration", type=int, default=2, help="seconds for each trial"
+    )
     options = parser.parse_args()
     with (
         tempfile.TemporaryDirectory(dir="/dev/shm") as directory,

@@ -37,11 +37,17 @@ def iter_samples(text: str) -> Iterator[tuple[int, int, list[str]]]:
     for sample in text.strip().split("\n\n"):
         header, *frames = sample.splitlines()
         pid, seconds = header.rstrip(": ").split()
-        yield int(pid), int(float(seconds) * 1e6), [frame.split(None, 1)[1] for frame in frames]
+        yield (
+            int(pid),
+            int(float(seconds) * 1e6),
+            [frame.split(None, 1)[1] for frame in frames],
+        )
 
 
 def format_counts(counts: Counter[str], scale: float, limit: int | None = None) -> str:
-    return " ".join(f"{name} {count * scale:.2f}" for name, count in counts.most_common(limit))
+    return " ".join(
+        f"{name} {count * scale:.2f}" for name, count in counts.most_common(limit)
+    )
 
 
 def main() -> None:
@@ -50,22 +56,31 @@ def main() -> None:
     parser.add_argument("--rate", type=int, required=True, help="the load's writes/s")
     parser.add_argument("--duration", type=float, default=1.5)
     parser.add_argument("--task", default="replica::shard_task::ShardTask")
-    parser.add_argument("--functions", type=int, default=0, help="print this many, with a caller")
+    parser.add_argument(
+        "--functions", type=int, default=0, help="print this many, with a caller"
+    )
     options = parser.parse_args()
     with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
         record = f"perf record -q -N -g -e cpu-clock -c {SAMPLE_PERIOD_US * 1000} -p {options.pids}"
         command = f"{record} -o {directory}/data -- sleep {options.duration}"
         # perf fails if one of the threads exits while it starts.
-        any(subprocess.run(command.split(), check=False).returncode == 0 for _ in range(5))
+        any(
+            subprocess.run(command.split(), check=False).returncode == 0
+            for _ in range(5)
+        )
         command = f"perf script -i {directory}/data -F pid,time,ip,sym --no-inline"
-        text = subprocess.run(command.split(), check=True, capture_output=True, text=True).stdout
+        text = subprocess.run(
+            command.split(), check=True, capture_output=True, text=True
+        ).stdout
     windows: dict[tuple[int, int], Counter[str]] = defaultdict(Counter)
     functions: Counter[str] = Counter()
     elsewhere: Counter[str] = Counter()
     for pid, time_us, frames in iter_samples(text):
         stack = "\n".join(frames)
         if options.task in stack:
-            part = next(name for name, pattern in PARTS.items() if re.search(pattern, stack))
+            part = next(
+                name for name, pattern in PARTS.items() if re.search(pattern, stack)
+            )
             windows[pid, time_us // WINDOW_US][part] += 1
             own_frames = [frame[-70:] for frame in frames[1:] if "pipevol" in frame]
             functions[f"{part}: {frames[0][-70:]} < {''.join(own_frames[:1])}"] += 1
