@@ -68,3 +68,6 @@ Another model, which wrote none of them, read 9217852 and each later commit that
 | dc57f68 spreads deep read queues over several connections | As strict. The same depth reaches the shards. |
 | 2a2ba31 allows 16 concurrent rebuilds instead of 4 in two tests of 100 replicas | This follows the new budget, and 16 is its exact minimum. The manager's tests keep the limit of 4 as a setting. |
 | b8ca20a reorders frames through channels instead of a fault, and 789e79e checks `CloneHead` as a read | As strict and stricter. The test still requires the path of a reordered frame. |
+| e837393f counts nine lost mutations instead of two | Right: the router now cuts that write into eight. |
+| 4222f5a0 no longer expects a controller's restart to ask, or to disconnect | Stricter. |
+| e468351d counts the base volume in three tests, and deletes the expected failure of a clone's size | As strict. The test of rebalancing now requires one stored copy of the base for eight moved clones. A base inherits its source's allowances, as any clone does. |

@@ -10,6 +10,7 @@ LOG_TEXTS = {
     "paused rebuild": "rebuild is paused for a more urgent one",
     "handover": "step=Stop",
     "cancelled handover": "handover is cancelled",
+    "defragmentation": "store defragments blocks",
     "eviction": "was evicted because",
     "eviction of a stopping node": "evicted because its node is stopping",
 }

@@ -15,6 +15,7 @@ class Promise(enum.Enum):
     NO_ERROR = "A fault that the volume tolerates fails no request and closes no connection."
     FENCED_WRITES = "A failed or abandoned write never replaces a write that was sent afterwards."
     SNAPSHOTS = "A snapshot is one cut and never changes. A clone or revert starts from it."
+    IMAGES = "A clone keeps its data through moves and the deletion of its image. A seed never serves."
     GROUPS = "The snapshots of a group match one instant, and either all exist or none."
     SCHEDULES = "A schedule keeps its last runs and deletes only its own, across changes of leader."
     DIFFS = "`snapshot diff` lists every block that differs between two snapshots, and no unwritten one."

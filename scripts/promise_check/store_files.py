@@ -29,6 +29,10 @@ def list_data_files(data_directory):
     return sorted(data_directory.glob("volumes/*/*/*.segment"))
 
 
+def list_volume_segments(data_directory, volume_id):
+    return sorted(data_directory.glob(f"volumes/{volume_id}/*/*.segment"))
+
+
 def list_journal_files(data_directory):
     return sorted(data_directory.glob("volumes/journal/*.journal"))
 
