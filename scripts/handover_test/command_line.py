@@ -1,4 +1,4 @@
-"""Restarts a temporary cluster under real clients, and reports the longest request of each."""
+"""Restarts nodes or migrates volumes under real clients, and reports their longest requests."""
 
 import argparse
 from pathlib import Path
@@ -7,16 +7,22 @@ import harness
 from harness.guest_machine import GUEST_PROGRAMS, KERNEL_OPTION, find_missing_kernel
 from harness.options import add_option, exit_unless_installed, parse_count
 
-from . import guest, server
+from . import guest, migration, server
 
-SCENARIOS = {"server": server.run_scenario, "guest": guest.run_scenario}
+SCENARIOS = {
+    "server": server.run_scenario,
+    "guest": guest.run_scenario,
+    "migration": migration.run_guest_scenario,
+    "move": migration.run_move_scenario,
+}
+UP_ARGUMENTS = ["--encrypt-loopback", "--controllers", "2"]
 
 
 def main() -> int:
     options = parse_options()
     harness.exit_on_stop_signals()
     with harness.TemporaryCluster(
-        options.binary, options.data_dir, ["--encrypt-loopback"], options.settings, options.log_dir
+        options.binary, options.data_dir, UP_ARGUMENTS, options.settings, options.log_dir
     ) as cluster:
         latencies_ms = SCENARIOS[options.scenario](cluster, options)
     rows = [[client, f"{latency_ms:.0f}"] for client, latency_ms in latencies_ms.items()]
@@ -33,8 +39,12 @@ def parse_options() -> argparse.Namespace:
         default="cluster restart",
         help="what to run in each round; `status` gives a control (cluster restart)",
     )
+    parser.add_argument("--control", action="store_true", help="`migration` moves no volume")
+    parser.add_argument(
+        "--degraded", action="store_true", help="`migration` and `move` have a silent stale replica"
+    )
     for definition in (
-        ("--rounds", parse_count, 3, "repetitions of the command"),
+        ("--rounds", parse_count, 3, "repetitions of the command, or migrations there and back"),
         ("--rate", parse_count, 80_000, "writes/s of the busy volume of `server`"),
         KERNEL_OPTION,
         ("--data-dir", Path, "/dev/shm", "the parent directory of the cluster"),
@@ -43,7 +53,7 @@ def parse_options() -> argparse.Namespace:
         add_option(parser, *definition)
     options = parser.parse_args()
     packages = {"fio": "fio"}
-    if options.scenario == "guest":
+    if options.scenario in ("guest", "migration"):
         packages |= GUEST_PROGRAMS | {"nbd-client": "nbd-client"}
         packages |= find_missing_kernel(options.kernel)
     exit_unless_installed(parser, packages)

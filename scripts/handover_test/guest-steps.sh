@@ -13,16 +13,26 @@ connect_kernel_client() {
     /usr/sbin/nbd-client 10.0.2.2 "$1" /dev/nbd0 -name kernel -connections 2 > /dev/console
 }
 
-# $1 is the disk, and the remaining arguments are fio's. Returns once the disk has had 100 writes.
+# $1 is the disk, and the remaining arguments are fio's.
 start_fio() {
-    name=$1 disk=$(find_disk "$1")
+    name=$1
     shift
-    /usr/sbin/fio --name="$name" --filename="/dev/$disk" --ioengine=libaio --direct=1 --thread \
-        --rate_iops=200 --fsync=64 "$@" > "/tmp/$name.output" 2>&1 &
+    /usr/sbin/fio --name="$name" --filename="/dev/$(find_disk "$name")" --ioengine=libaio --direct=1 \
+        --thread --rate_iops=200 --fsync=64 "$@" > "/tmp/$name.output" 2>&1 &
     echo $! > "/tmp/$name.pid"
-    until [ "$(awk '{print $5}' "/sys/block/$disk/stat")" -gt 100 ]; do
-        [ -e "/proc/$!/exe" ] || { cat "/tmp/$name.output"; return 1; }
-        sleep 1
+    wait_for_writes "$name"
+}
+
+count_writes() {
+    awk '{print $5}' "/sys/block/$(find_disk "$1")/stat"
+}
+
+# Returns once disk $1 has completed 100 more writes. Fails if its fio has exited.
+wait_for_writes() {
+    expected=$(($(count_writes "$1") + 100))
+    until [ "$(count_writes "$1")" -gt $expected ]; do
+        [ -e "/proc/$(cat "/tmp/$1.pid")/exe" ] || { tr ';' '|' < "/tmp/$1.output"; return 1; }
+        usleep 100000
     done
 }
 

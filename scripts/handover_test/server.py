@@ -13,12 +13,13 @@ from .rounds import FIO_ARGUMENTS, parse_max_latency_ms, run_rounds
 LIGHT_VOLUME_COUNT = 14
 LIGHT_IOPS = 500
 WARMUP_S = 2
+NODE_ARGUMENTS = ["--node", "controller-1"]
 SECONDS_PER_ROUND = {"cluster": 12}
 
 
 def run_scenario(cluster: TemporaryCluster, options: argparse.Namespace) -> dict[str, float]:
     duration_s = 2 + options.rounds * SECONDS_PER_ROUND.get(options.command.split()[0], 2)
-    uri = cluster.create_volume("main", "256M")
+    uri = cluster.create_volume("main", "256M", (), NODE_ARGUMENTS)
     cluster.run_command("bench", uri, "--yes", "--duration", "100ms", "--warmup", "0s")
     load = ["--rate", options.rate, "--flush-rate", 500, "--duration", f"{duration_s}s"]
     with contextlib.ExitStack() as stack:
@@ -45,7 +46,9 @@ def start_light_jobs(cluster: TemporaryCluster) -> list[BackgroundCommand]:
     uris = []
     for index, port in enumerate(select_free_ports(LIGHT_VOLUME_COUNT)):
         attach_arguments = ["--listen", f"127.0.0.1:{port}"] if index % 2 else []
-        uris.append(cluster.create_volume(f"light-{index}", "32M", (), attach_arguments))
+        uris.append(
+            cluster.create_volume(f"light-{index}", "32M", (), NODE_ARGUMENTS + attach_arguments)
+        )
     arguments = ["fio", "--name=light", "--ioengine=nbd", f"--rate_iops={LIGHT_IOPS}"]
     return [BackgroundCommand([*arguments, f"--uri={uri}", *FIO_ARGUMENTS]) for uri in uris]
 

@@ -28,10 +28,12 @@ CONSOLE_TAIL_LENGTH = 1500
 
 class Guest:
     def __init__(self, qemu, console_input, console_log_path):
-        self._qemu = qemu
+        self.qemu = qemu
         self._console_input = console_input
         self._console_log_path = console_log_path
         self._step_index = 0
+
+    def wait_for_boot(self):
         self._wait_for_step("boot")
 
     def run_step(self, call):
@@ -43,11 +45,11 @@ class Guest:
 
     def power_off(self):
         self._console_input.write(b"0 poweroff -f\n")
-        self._qemu.wait_for_output()
+        self.qemu.wait_for_output()
 
     def _wait_for_step(self, call):
         def find_result():
-            self._qemu.check_running()
+            self.qemu.check_running()
             pattern = rf"step {self._step_index} (passed|failed): (.*?);"
             return re.search(pattern, self._read_console(), re.DOTALL)
 
@@ -66,6 +68,14 @@ class Guest:
 def boot_guest(directory, kernel_path, device_arguments, steps_path, programs, memory="256M"):
     """steps_path defines shell functions. programs maps guest paths to the host's programs."""
     initramfs_path = build_initramfs(directory, kernel_path, steps_path, programs)
+    with start_qemu(directory, kernel_path, initramfs_path, device_arguments, memory) as guest:
+        guest.wait_for_boot()
+        yield guest
+
+
+@contextlib.contextmanager
+def start_qemu(directory, kernel_path, initramfs_path, device_arguments, memory):
+    """The console's files are in directory."""
     # QEMU's pipe backend reads console.in and writes console.out.
     os.mkfifo(directory / "console.in")
     (directory / "console.out").touch()

@@ -106,6 +106,15 @@ impl Client {
         self.send_json(Method::POST, &format_volume_path(volume, "/attach")?, request).await
     }
 
+    /// Returns once the destination of the volume's migration serves as its controller.
+    pub async fn commit_migration(&self, volume: &str) -> Result<Attachment, ApiError> {
+        self.send_empty(Method::POST, &format_volume_path(volume, "/migration/commit")?).await
+    }
+
+    pub async fn abort_migration(&self, volume: &str) -> Result<(), ApiError> {
+        self.send_empty(Method::POST, &format_volume_path(volume, "/migration/abort")?).await
+    }
+
     pub async fn detach_volume(&self, volume: &str) -> Result<(), ApiError> {
         self.send_empty(Method::POST, &format_volume_path(volume, "/detach")?).await
     }

@@ -111,6 +111,9 @@ pub struct NodeReport {
     pub backup_jobs: BTreeMap<pipevol_protocol::JobId, crate::JobStatus>,
     /// Controller nodes only. It can neither replace nor delete the file of its earlier exports.
     pub has_outdated_cache: bool,
+    /// Controller nodes only.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub migrations: BTreeMap<VolumeId, crate::MigrationReport>,
     /// Empty while the node is idle.
     pub stages: Vec<StageReport>,
     /// The node's [`VolumeMarker`]s. Absent if they have not changed since the previous report.
@@ -319,12 +322,33 @@ pub struct VolumeAssignment {
     /// At most one for each view.
     pub exports: Vec<ExportSpec>,
     pub queries: Vec<Query>,
+    /// From feature level 6 on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub migration: Option<crate::MigrationRole>,
     /// The snapshots that are older than an exported one, which offers a dirty bitmap for each.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub base_snapshots: Vec<(SnapshotId, String)>,
     /// They hold credentials, so a node does not store them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub backup_jobs: Vec<crate::JobOrder>,
+}
+
+impl VolumeAssignment {
+    /// The destination's export, if the node is the source of a migration.
+    pub fn get_forwarded_export(&self) -> Option<ExportId> {
+        match self.migration {
+            Some(crate::MigrationRole::Source { export, .. }) => Some(export),
+            _ => None,
+        }
+    }
+
+    /// Present if the node is only the destination of a migration.
+    pub fn get_forward_target(&self) -> Option<&crate::ForwardTarget> {
+        match &self.migration {
+            Some(crate::MigrationRole::Destination(target)) => Some(target),
+            _ => None,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -107,6 +107,9 @@ pub struct AttachRequest {
     pub multi_connection: bool,
     /// Takes the volume from another controller node, or replaces an export that differs.
     pub force: bool,
+    /// Opens a second export on `node`, which forwards its requests until the volume moves there.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub migrate: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -157,6 +160,9 @@ pub struct VolumeInfo {
     pub uri: Option<String>,
     /// The controller node. A detached volume has one too.
     pub controller: String,
+    /// Present from `attach` with `migrate` until the volume has moved.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub migration: Option<crate::MigrationInfo>,
     pub replicas: Vec<ReplicaInfo>,
     pub id: VolumeId,
     /// Host space that the largest replica occupies.

@@ -72,6 +72,9 @@ pub enum FrameError {
 
 /// A message that can travel in a [`Frame`].
 pub trait Message: Serialize + DeserializeOwned + Versioned + Send + 'static {
+    /// The most blocks in one frame.
+    const MAX_BLOCK_COUNT: u64 = MAX_FRAME_BLOCKS;
+
     /// Visits the message's block data in wire order.
     fn visit_data(&mut self, visitor: impl FnMut(&mut BlockData));
 
@@ -111,12 +114,21 @@ impl Message for Response {
 
 /// Returns the total length of the frame that starts `input`, or `None` until its header is whole.
 pub fn parse_frame_length(input: &[u8]) -> Result<Option<usize>, FrameError> {
+    parse_limited_frame_length(input, MAX_FRAME_BLOCKS)
+}
+
+/// The same for a message whose [`Message::MAX_BLOCK_COUNT`] is `max_block_count`.
+#[inline]
+pub fn parse_limited_frame_length(
+    input: &[u8],
+    max_block_count: u64,
+) -> Result<Option<usize>, FrameError> {
     let Ok((header, _)) = FrameHeader::ref_from_prefix(input) else { return Ok(None) };
     let (body_bytes, block_count) = (header.body_bytes.get(), header.block_count.get());
     if header.magic != FRAME_MAGIC {
         return Err(FrameError::Magic);
     }
-    if body_bytes as usize > MAX_BODY_BYTES || u64::from(block_count) > MAX_FRAME_BLOCKS {
+    if body_bytes as usize > MAX_BODY_BYTES || u64::from(block_count) > max_block_count {
         return Err(FrameError::Oversized { body_bytes, block_count });
     }
     Ok(Some(FRAME_HEADER_SIZE + body_bytes as usize + block_count as usize * BLOCK_SIZE))
@@ -157,7 +169,7 @@ impl<M: Message> Frame<M> {
     /// Decodes exactly one frame. Its block data shares the buffer of `input`, and only a
     /// [`crate::VerifiedRequest`] verifies it.
     pub fn decode(version: ProtocolVersion, mut input: Bytes) -> Result<Self, FrameError> {
-        if parse_frame_length(&input)? != Some(input.len()) {
+        if parse_limited_frame_length(&input, M::MAX_BLOCK_COUNT)? != Some(input.len()) {
             return Err(FrameError::Length);
         }
         let (header, _) = FrameHeader::read_from_prefix(&input).map_err(|_| FrameError::Length)?;

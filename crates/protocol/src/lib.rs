@@ -6,6 +6,7 @@ mod codec;
 mod copies;
 mod difference;
 mod feature_level;
+mod forwarding;
 #[cfg(test)]
 mod fuzz;
 mod ids;
@@ -26,6 +27,7 @@ pub use codec::*;
 pub use copies::*;
 pub use difference::*;
 pub use feature_level::*;
+pub use forwarding::*;
 pub use ids::*;
 pub use lineage::*;
 pub use membership::*;

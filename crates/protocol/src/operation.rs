@@ -83,14 +83,17 @@ impl ChangedRange {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Extent {
     pub length: u64,
     /// An extent that is not allocated reads as zeros.
     pub is_allocated: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+/// A forwarding link carries it, so a new variant goes at the end.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize, thiserror::Error,
+)]
 pub enum OperationError {
     #[error("the range exceeds the volume size or the payload limit")]
     OutOfRange,

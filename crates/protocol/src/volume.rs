@@ -37,6 +37,9 @@ pub struct VolumeSpec {
     /// The client of `head_export` runs on the controller's host.
     #[serde(default)]
     pub has_local_client: bool,
+    /// A client of this export, or of an earlier one, may have migrated to another host. From feature level 6 on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub migrated_export: Option<ExportId>,
     #[serde(default)]
     pub description: VolumeDescription,
     /// Every replica. The controller rebuilds the active ones that are outside the healthy set.

@@ -6,8 +6,8 @@ use std::time::Instant;
 use pipevol_api::{Assignments, Heartbeat, NodeIdentity, NodeRole, Registration};
 use pipevol_checker::OperationId;
 use pipevol_protocol::{
-    CommitOutcome, CommitRequest, Frame, Operation, OwnerId, Request, Response, ShardIndex,
-    VerifiedRequest, VolumeId,
+    CommitOutcome, CommitRequest, ExportId, ForwardRequest, ForwardResponse, Frame, Operation,
+    OwnerId, Request, Response, ShardIndex, VerifiedRequest, VolumeId,
 };
 use pipevol_replication::{ClientId, ShardCommand, ShardReply, ShardReport, ShardRequest};
 use pipevol_store::disk::{DiskRequestId, DiskResult};
@@ -48,6 +48,8 @@ pub(crate) enum Machine {
     Shard(OwnerId, ShardIndex),
     Router(OwnerId, ClientId),
     Store(VolumeId, ShardIndex),
+    /// Where the owner of a volume accepts the links of a migration.
+    Forwarding(VolumeId),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -72,6 +74,7 @@ impl fmt::Display for Endpoint {
             Machine::Volume(owner) => write!(formatter, "{node}/owner-{}", owner.0),
             Machine::Shard(owner, shard) => write!(formatter, "{node}/shard-{}.{shard}", owner.0),
             Machine::Router(_, client) => write!(formatter, "{node}/client-{client}"),
+            Machine::Forwarding(volume) => write!(formatter, "{node}/forwarding-{}", volume.0),
             Machine::Store(volume, shard) => write!(formatter, "{node}/store-{}.{shard}", volume.0),
         }
     }
@@ -116,6 +119,9 @@ pub(crate) enum Message {
     Probe(Instant),
     ProbeAcknowledged(Instant),
     ConnectionReset,
+    ForwardRequest(ForwardRequest),
+    /// With the controller and the export that have executed the request, for the checkers.
+    ForwardResponse((OwnerId, ExportId), ForwardResponse),
     ShardRequest(ShardRequest),
     ShardReply(ShardReply),
     ShardCommand(ShardCommand),

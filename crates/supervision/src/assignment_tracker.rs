@@ -62,6 +62,11 @@ impl AssignmentTracker {
             tracing::warn!(volume = assignment.name, "ignored an assignment from old metadata");
             return false;
         }
+        self.assignments.insert(spec.id, assignment.clone());
+        if assignment.get_forward_target().is_some() {
+            self.markers.end_assignments(|volume| volume == spec.id);
+            return true;
+        }
         let copy = RecordCopy {
             membership: membership.clone(),
             description: spec.description.clone(),
@@ -69,7 +74,6 @@ impl AssignmentTracker {
             has_removal_barrier: false,
         };
         self.markers.set_marker(spec.id, VolumeMarker::Assignment(copy.into()));
-        self.assignments.insert(spec.id, assignment.clone());
         true
     }
 }

@@ -8,6 +8,7 @@
 mod assignment_tracker;
 mod handover;
 mod markers;
+mod migration_source;
 pub mod pipeline;
 mod store_inventory;
 #[cfg(test)]
@@ -17,5 +18,6 @@ mod volume_driver;
 pub use assignment_tracker::{AssignmentTracker, is_cache_confirmed};
 pub use handover::{Handover, HandoverAction, HandoverObstacle, HandoverStep};
 pub use markers::VolumeMarkers;
+pub use migration_source::HeadClients;
 pub use store_inventory::StoreInventory;
 pub use volume_driver::{DriverAction, VolumeDriver};

@@ -18,6 +18,7 @@ fn build_assignment(version: u64) -> VolumeAssignment {
         min_replica_count: 1,
         head_export: None,
         replaced_export: None,
+        migrated_export: None,
         has_local_client: false,
         description: VolumeDescription { version, json: version.to_string(), ..Default::default() },
         replicas: Vec::new(),
@@ -31,6 +32,7 @@ fn build_assignment(version: u64) -> VolumeAssignment {
     };
     let (name, limits, exports, queries) = Default::default();
     VolumeAssignment {
+        migration: None,
         name,
         spec,
         membership: Membership::for_new_volume(vec![DiskId(1)]),

@@ -4,14 +4,16 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Instant;
 
 use pipevol_api::{
-    Evidence, EvidenceKind, Query, QueryKind, QueryResult, VolumeAssignment, VolumeReport,
+    Evidence, EvidenceKind, MigrationReport, MigrationRole, Query, QueryKind, QueryResult,
+    VolumeAssignment, VolumeReport,
 };
-use pipevol_protocol::{CommitRequest, OwnerId, ShardIndex, VolumeEvent};
+use pipevol_protocol::{CommitRequest, ExportId, OwnerId, ShardIndex, VolumeEvent, WriterState};
 use pipevol_replication::{
     HostEvidence, ShardCommand, SyncProgress, VolumeAction, VolumeController,
 };
 
-use crate::{HandoverObstacle, HandoverStep};
+use crate::migration_source::MigrationSource;
+use crate::{HandoverObstacle, HandoverStep, HeadClients};
 
 /// The exports and settings are those of [`VolumeDriver::get_assignment`].
 pub enum DriverAction {
@@ -49,6 +51,9 @@ pub struct VolumeDriver {
     handover_step: Option<HandoverStep>,
     /// The clients are paused, and have not answered all of their requests.
     awaits_drain: bool,
+    migration_source: MigrationSource,
+    /// The backlog is being synced, after which the controller stops for the move to the destination.
+    is_moving: bool,
     actions: VecDeque<DriverAction>,
 }
 
@@ -68,6 +73,8 @@ impl VolumeDriver {
             is_stopping,
             handover_step: None,
             awaits_drain: false,
+            migration_source: MigrationSource::default(),
+            is_moving: false,
             actions,
         }
     }
@@ -87,12 +94,26 @@ impl VolumeDriver {
 
     /// `None` stops the controller, whatever follows.
     pub fn handle_update(&mut self, assignment: Option<VolumeAssignment>) {
-        match assignment.filter(|_| !self.is_stopping) {
-            Some(assignment) => self.assignment = assignment,
+        // A task that has not forwarded from its start has clients that use its shards.
+        let can_apply = |assignment: &VolumeAssignment| {
+            assignment.get_forward_target().is_none()
+                || self.assignment.get_forward_target().is_some()
+        };
+        match assignment.filter(|assignment| !self.is_stopping && can_apply(assignment)) {
+            Some(assignment) => {
+                let membership = &assignment.membership;
+                if self.assignment.get_forward_target().is_some()
+                    && membership.writer.is_some_and(|writer| writer.state == WriterState::Synced)
+                {
+                    self.host.predecessor_epoch = Some(membership.epoch);
+                }
+                self.assignment = assignment;
+            }
             None => {
                 self.is_stopping = true;
                 self.assignment.exports.clear();
                 self.assignment.backup_jobs.clear();
+                self.assignment.migration = None;
             }
         }
         self.has_pending_update = true;
@@ -136,8 +157,11 @@ impl VolumeDriver {
 
     /// Returns `None` once the volume has completed the current step.
     pub fn find_handover_obstacle(&self, has_clients: bool) -> Option<HandoverObstacle> {
-        if self.has_pending_update || self.is_stopping {
+        if self.has_pending_update || self.is_stopping || self.is_moving {
             return Some(HandoverObstacle::Changing);
+        }
+        if self.assignment.get_forward_target().is_some() {
+            return self.awaits_drain.then_some(HandoverObstacle::Draining);
         }
         let controller = self.controller.as_ref();
         let progress =
@@ -156,18 +180,61 @@ impl VolumeDriver {
         }
     }
 
+    /// The export of node `name` whose links this controller serves.
+    pub fn find_forwarded_export(&self, name: &str) -> Option<ExportId> {
+        match &self.assignment.migration {
+            Some(MigrationRole::Source { destination, export, .. }) if destination == name => {
+                // Before the update is applied, the clients would get the previous size and limits.
+                (!self.has_pending_update && self.controller.is_some()).then_some(*export)
+            }
+            _ => None,
+        }
+    }
+
+    /// Call it after each change of `clients`.
+    pub fn build_source_report(
+        &mut self,
+        now: Instant,
+        clients: HeadClients,
+    ) -> Option<MigrationReport> {
+        let is_unused = self.migration_source.is_unused(now, clients);
+        let export = self.assignment.get_forwarded_export()?;
+        // The connections that a handover has taken are still clients.
+        (is_unused && self.handover_step.is_none())
+            .then_some(MigrationReport::SourceIsUnused(export))
+    }
+
+    /// Whether the controller stops, or has stopped, so that its volume moves to the destination.
+    pub fn is_moving(&self) -> bool {
+        self.is_moving
+    }
+
     pub fn has_applied_updates(&self) -> bool {
         !self.has_pending_update && !self.is_stopping
     }
 
     /// When [`Self::poll_action`] must be called again.
     pub fn poll_timeout(&self) -> Option<Instant> {
-        self.controller.as_ref()?.poll_timeout()
+        self.controller
+            .as_ref()?
+            .poll_timeout()
+            .into_iter()
+            .chain(self.migration_source.reconnect_deadline)
+            .min()
     }
 
     /// `is_draining` says that a client of a closed export remains. An update waits for it, because
     /// the new specification may hold a revert, which no write of that client may follow.
     pub fn poll_action(&mut self, now: Instant, is_draining: bool) -> Option<DriverAction> {
+        if self.is_moving
+            && !self.is_stopping
+            && self
+                .controller
+                .as_ref()
+                .is_some_and(|controller| controller.get_sync_progress() == SyncProgress::Done)
+        {
+            self.handle_update(None);
+        }
         if self.actions.is_empty() && !is_draining && std::mem::take(&mut self.has_pending_update) {
             self.apply_update(now);
         }
@@ -195,6 +262,9 @@ impl VolumeDriver {
 
     fn apply_update(&mut self, now: Instant) {
         match &mut self.controller {
+            None if !self.is_stopping && self.assignment.get_forward_target().is_some() => {
+                self.actions.push_back(DriverAction::OpenExports)
+            }
             _ if !self.is_stopping => self.apply_assignment(now),
             Some(controller) => controller.stop(now),
             None => self.actions.push_back(DriverAction::Stopped { was_requested: true }),
@@ -221,6 +291,15 @@ impl VolumeDriver {
                 }
                 None
             });
+        }
+        let migration = &self.assignment.migration;
+        let is_committed =
+            matches!(migration, Some(MigrationRole::Source { is_committed: true, .. }));
+        if !std::mem::replace(&mut self.is_moving, is_committed) && is_committed {
+            controller.start_sync(now, false);
+        }
+        if is_first_update && migration.is_some() {
+            self.migration_source.await_reconnect(now);
         }
         if is_first_update && !self.awaits_drain {
             self.start_sync(now);

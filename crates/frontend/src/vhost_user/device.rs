@@ -10,14 +10,16 @@ use std::io;
 use std::sync::Arc;
 
 use vhost::vhost_user::message::{
-    BackendReq, FrontendReq, VhostUserConfig, VhostUserHeaderFlag, VhostUserInflight,
+    BackendReq, FrontendReq, VhostUserConfig, VhostUserHeaderFlag, VhostUserInflight, VhostUserLog,
     VhostUserMemory, VhostUserProtocolFeatures, VhostUserSingleMemoryRegion,
-    VhostUserVirtioFeatures, VhostUserVringAddr, VhostUserVringState,
+    VhostUserVirtioFeatures, VhostUserVringAddr, VhostUserVringAddrFlags, VhostUserVringState,
 };
 use vm_memory::ByteValued;
 
 pub use self::inheritance::InheritedDevice;
+use super::dirty_log::DirtyLog;
 use super::inflight::InflightRegion;
+use super::mapping::SharedMemory;
 use super::memory::{GuestMemory, MAX_REGION_COUNT};
 use super::notifier::{Notifier, check_eventfd};
 use super::queue::{Queue, QueueConfig, QueueSettings};
@@ -31,7 +33,9 @@ const MAX_QUEUE_SIZE: u32 = 1024;
 const QUEUE_INDEX_MASK: u64 = 0xff;
 const NO_EVENTFD_FLAG: u64 = 0x100;
 const HAS_PROTOCOL_FEATURES: u64 = VhostUserVirtioFeatures::PROTOCOL_FEATURES.bits();
+const LOGS_WRITES: u64 = VhostUserVirtioFeatures::LOG_ALL.bits();
 const PROTOCOL_FEATURES: VhostUserProtocolFeatures = VhostUserProtocolFeatures::MQ
+    .union(VhostUserProtocolFeatures::LOG_SHMFD)
     .union(VhostUserProtocolFeatures::REPLY_ACK)
     .union(VhostUserProtocolFeatures::BACKEND_REQ)
     .union(VhostUserProtocolFeatures::CONFIG)
@@ -81,6 +85,8 @@ impl QueueState {
             descriptor_address: memory.translate_client_address(addresses.descriptor)?,
             available_address: memory.translate_client_address(addresses.available)?,
             used_address: memory.translate_client_address(addresses.used)?,
+            log_address: (addresses.flags & VhostUserVringAddrFlags::VHOST_VRING_F_LOG.bits() != 0)
+                .then_some(addresses.log),
         };
         Some((layout, self.kick_eventfd.as_ref()?))
     }
@@ -94,6 +100,8 @@ pub struct Device {
     queues: Vec<QueueState>,
     memory: GuestMemory,
     inflight: Option<InflightRegion>,
+    /// It is used only while `features` has [`LOGS_WRITES`].
+    dirty_log: Option<DirtyLog>,
     /// Carries requests to the client.
     request_socket: Option<File>,
     /// The size that the client last read on this connection.
@@ -110,6 +118,7 @@ impl Device {
             queues: (0..MAX_QUEUE_COUNT).map(|_| QueueState::default()).collect(),
             memory: GuestMemory::default(),
             inflight: None,
+            dirty_log: None,
             request_socket: None,
             known_size_bytes: None,
             is_size_announced: false,
@@ -136,7 +145,7 @@ impl Device {
         let mut files = Vec::new();
         let payload = match request {
             FrontendReq::GET_FEATURES => {
-                encode_value(self.export.get_features() | HAS_PROTOCOL_FEATURES)
+                encode_value(self.export.get_features() | HAS_PROTOCOL_FEATURES | LOGS_WRITES)
             }
             FrontendReq::GET_PROTOCOL_FEATURES => encode_value(PROTOCOL_FEATURES.bits()),
             FrontendReq::GET_QUEUE_NUM => encode_value(MAX_QUEUE_COUNT as u64),
@@ -147,6 +156,14 @@ impl Device {
                 let queue = self.get_queue(index)?.stop_queue().await?;
                 queue.kick_eventfd = None;
                 VhostUserVringState::new(index, queue.next_available.into()).as_slice().to_vec()
+            }
+            FrontendReq::SET_LOG_BASE => {
+                self.stop_queues().await?;
+                let VhostUserLog { mmap_size, mmap_offset } = message.take_field()?;
+                let (file, GuestMemory { fault, quota, .. }) = (message.take_file()?, &self.memory);
+                let memory = SharedMemory::map_file(file, mmap_offset, mmap_size, fault, quota)?;
+                self.dirty_log = Some(DirtyLog(memory));
+                encode_value(0)
             }
             FrontendReq::GET_INFLIGHT_FD => {
                 // The struct has padding, so the reply starts as a copy of the request's bytes.
@@ -188,12 +205,17 @@ impl Device {
         message: &mut Message,
     ) -> Result<(), ProtocolError> {
         match request {
-            FrontendReq::SET_OWNER | FrontendReq::RESET_OWNER => {}
+            // The client polls the log, so its eventfd needs no signal.
+            FrontendReq::SET_OWNER | FrontendReq::RESET_OWNER | FrontendReq::SET_LOG_FD => {}
             // No field is writable, so the acknowledgement reports a failure. QEMU forwards a guest's
             // write to `writeback` whatever the features are, so it must not end the connection.
             FrontendReq::SET_CONFIG => {}
             FrontendReq::SET_FEATURES => {
-                self.features = message.take_field()?;
+                let features: u64 = message.take_field()?;
+                if (features ^ self.features) & LOGS_WRITES != 0 {
+                    self.stop_queues().await?;
+                }
+                self.features = features;
                 if self.features & HAS_PROTOCOL_FEATURES == 0 {
                     for queue in &mut self.queues {
                         queue.update_settings(|settings| settings.is_enabled = true);
@@ -339,6 +361,7 @@ impl Device {
     /// Starts each queue that is enabled, completely configured, and not running.
     pub fn start_queues(&mut self) -> Result<Vec<StartedQueue>, ProtocolError> {
         let mut started = Vec::new();
+        self.memory.dirty_log = self.dirty_log.clone().filter(|_| self.features & LOGS_WRITES != 0);
         for (index, queue) in self.queues.iter_mut().enumerate() {
             let Some((layout, kick_eventfd)) = queue.get_start_parameters(&self.memory) else {
                 continue;

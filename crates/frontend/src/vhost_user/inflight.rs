@@ -54,11 +54,7 @@ impl InflightRegion {
         fault: &FaultFlag,
         quota: &MappingQuota,
     ) -> Result<Self, ProtocolError> {
-        let InheritedMapping { file, offset, length } = mapping;
-        Ok(Self {
-            memory: SharedMemory::map_file(file.0, offset, length, fault, quota)?,
-            max_queue_size,
-        })
+        Ok(Self { memory: mapping.map_again(fault, quota)?, max_queue_size })
     }
 
     /// Also sets the size and the offset in `layout`.

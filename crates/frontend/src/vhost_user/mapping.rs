@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::MetadataExt;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering, fence};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64, Ordering, fence};
 use std::sync::{Arc, Mutex, MutexGuard, Once, PoisonError};
 
 use bytes::BytesMut;
@@ -78,6 +78,16 @@ pub(super) struct InheritedMapping {
     pub file: InheritedFile,
     pub offset: u64,
     pub length: u64,
+}
+
+impl InheritedMapping {
+    pub fn map_again(
+        self,
+        fault: &FaultFlag,
+        quota: &MappingQuota,
+    ) -> Result<SharedMemory, ProtocolError> {
+        SharedMemory::map_file(self.file.0, self.offset, self.length, fault, quota)
+    }
 }
 
 impl SharedMemory {
@@ -164,6 +174,13 @@ impl SharedMemory {
     pub fn store_value<T: AtomicAccess>(&self, offset: usize, value: T) {
         let slice = self.get_slice(offset, size_of::<T>());
         slice.store(value, 0, Ordering::Release).expect("the offset is aligned");
+    }
+
+    /// Takes effect after every earlier store, and keeps the bits that the client clears meanwhile.
+    pub fn set_bits(&self, offset: usize, mask: u8) {
+        let slice = self.get_slice(offset, 1);
+        let byte = slice.get_atomic_ref::<AtomicU8>(0).expect("a byte is aligned");
+        byte.fetch_or(mask, Ordering::SeqCst);
     }
 
     /// Reads at any alignment.

@@ -9,6 +9,7 @@ use smallvec::SmallVec;
 use vhost::vhost_user::message::VhostUserMemoryRegion;
 use vm_memory::ByteValued;
 
+use super::dirty_log::DirtyLog;
 use super::mapping::{FaultFlag, InheritedMapping, MappingQuota, SharedMemory};
 use super::{ProtocolError, check_value};
 
@@ -29,6 +30,8 @@ pub(super) struct GuestMemory {
     regions: Vec<Region>,
     pub fault: FaultFlag,
     pub quota: MappingQuota,
+    /// Present in the memory of a queue while the client logs its writes.
+    pub dirty_log: Option<DirtyLog>,
 }
 
 /// A range within one region of a [`GuestMemory`].
@@ -174,6 +177,18 @@ impl GuestMemory {
     /// Writes as much of the concatenated `buffers` as fits, and returns that length.
     #[inline]
     pub fn write_buffers(&self, ranges: &[GuestRange], buffers: &[impl AsRef<[u8]>]) -> usize {
+        let written_bytes = self.copy_buffers(ranges, buffers);
+        if let Some(log) = &self.dirty_log {
+            for range in ranges {
+                let region = &self.regions[range.region_index as usize];
+                log.mark_range(region.guest_address + range.offset as u64, range.length as usize);
+            }
+        }
+        written_bytes
+    }
+
+    #[inline]
+    fn copy_buffers(&self, ranges: &[GuestRange], buffers: &[impl AsRef<[u8]>]) -> usize {
         let mut buffers = buffers.iter();
         let (mut buffer, mut written_bytes) = (&[][..], 0);
         for (region, mut offset, length) in self.iter_ranges(ranges, 0) {

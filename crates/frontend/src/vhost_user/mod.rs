@@ -10,6 +10,7 @@
 mod block;
 mod chain;
 mod device;
+mod dirty_log;
 mod inflight;
 mod mapping;
 mod memory;

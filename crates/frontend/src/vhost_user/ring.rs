@@ -10,7 +10,9 @@
 use std::sync::atomic::{Ordering, fence};
 
 use virtio_bindings::virtio_ring::{VRING_AVAIL_F_NO_INTERRUPT, VRING_USED_F_NO_NOTIFY};
+use vm_memory::AtomicAccess;
 
+use super::dirty_log::DirtyLog;
 use super::mapping::SharedMemory;
 use super::memory::GuestMemory;
 use super::{ProtocolError, QueueError};
@@ -29,11 +31,14 @@ pub(super) struct RingLayout {
     pub descriptor_address: u64,
     pub available_address: u64,
     pub used_address: u64,
+    /// The address under which writes to the used ring are logged, if the client asks for that.
+    pub log_address: Option<u64>,
 }
 
 pub(super) struct Rings {
     available: SharedMemory,
     used: SharedMemory,
+    used_log: Option<(DirtyLog, u64)>,
     size: u16,
     has_event_index: bool,
     next_available: u16,
@@ -51,7 +56,7 @@ pub(super) struct Rings {
 impl Rings {
     pub fn new(
         memory: &GuestMemory,
-        RingLayout { size, available_address, used_address, .. }: RingLayout,
+        RingLayout { size, available_address, used_address, log_address, .. }: RingLayout,
         has_event_index: bool,
     ) -> Result<Self, ProtocolError> {
         let map_ring = |address, entry_bytes, alignment| {
@@ -65,6 +70,7 @@ impl Rings {
             available: map_ring(available_address, AVAILABLE_ENTRY_BYTES, align_of::<u16>())?,
             kick_index: load_field(&used, locate_event_index(&used)),
             used,
+            used_log: memory.dirty_log.clone().zip(log_address),
             size,
             has_event_index,
             next_available: next_used,
@@ -92,9 +98,17 @@ impl Rings {
         self.kick_index == self.published_used
     }
 
+    #[inline]
+    fn store_used<T: AtomicAccess>(&self, offset: usize, value: T) {
+        self.used.store_value(offset, value);
+        if let Some((log, address)) = &self.used_log {
+            log.mark_range(address.saturating_add(offset as u64), size_of::<T>());
+        }
+    }
+
     fn set_kick_index(&mut self, index: u16) {
         self.kick_index = index;
-        self.used.store_value(locate_event_index(&self.used), index.to_le());
+        self.store_used(locate_event_index(&self.used), index.to_le());
     }
 
     #[inline]
@@ -120,7 +134,7 @@ impl Rings {
         }
         // An event index suppresses kicks by staying behind.
         if std::mem::take(&mut self.expects_kicks) && !self.has_event_index {
-            self.used.store_value(FLAGS_OFFSET, (VRING_USED_F_NO_NOTIFY as u16).to_le());
+            self.store_used(FLAGS_OFFSET, (VRING_USED_F_NO_NOTIFY as u16).to_le());
         }
         let offset = self.locate_entry(self.next_available, AVAILABLE_ENTRY_BYTES);
         let head = load_field(&self.available, offset);
@@ -139,7 +153,7 @@ impl Rings {
         if self.has_event_index {
             self.set_kick_index(self.next_available);
         } else {
-            self.used.store_value(FLAGS_OFFSET, 0_u16);
+            self.store_used(FLAGS_OFFSET, 0_u16);
         }
         self.expects_kicks = true;
         // Either the guest sees that store, or this side sees the guest's request.
@@ -150,8 +164,8 @@ impl Rings {
     #[inline]
     pub fn push_used(&mut self, head: u16, written_bytes: u32) {
         let offset = self.locate_entry(self.next_used, USED_ENTRY_BYTES);
-        self.used.store_value(offset, u32::from(head).to_le());
-        self.used.store_value(offset + size_of::<u32>(), written_bytes.to_le());
+        self.store_used(offset, u32::from(head).to_le());
+        self.store_used(offset + size_of::<u32>(), written_bytes.to_le());
         self.next_used = self.next_used.wrapping_add(1);
     }
 
@@ -162,7 +176,7 @@ impl Rings {
         } else if self.next_used == self.kick_index {
             self.set_kick_index(self.published_used.wrapping_sub(1));
         }
-        self.used.store_value(INDEX_OFFSET, self.next_used.to_le());
+        self.store_used(INDEX_OFFSET, self.next_used.to_le());
         let first = std::mem::replace(&mut self.published_used, self.next_used);
         // Either the guest sees the new index, or this side sees that the guest waits.
         fence(Ordering::SeqCst);

@@ -41,7 +41,7 @@ fn invalid_message_is_refused_with_its_cause() {
         (SET_VRING_CALL, &[0], &[&used_socket], "must be empty"),
         (SET_VRING_CALL, &[0], &[&pipe], "needs an eventfd"),
         (SET_VRING_KICK, &[0], &[&used_socket], "needs an eventfd"),
-        (SET_LOG_BASE, &[0, 0], &[], "unsupported request 6"),
+        (SEND_RARP, &[0, 0], &[], "unsupported request 19"),
         (SET_FEATURES, &[], &[], "payload length"),
         (SET_VRING_NUM, &[3 << 32], &[], "queue size: 3"),
         (SET_VRING_BASE, &[64], &[], "queue index: 64"),

@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use bytes::BufMut;
 use pipevol_protocol::{
-    FRAME_HEADER_SIZE, Frame, FrameError, PROTOCOL_VERSIONS, ProtocolVersion, Request,
+    FRAME_HEADER_SIZE, Frame, FrameError, Message, PROTOCOL_VERSIONS, ProtocolVersion, Request,
     parse_frame_length,
 };
 use rustls::pki_types::CertificateDer;
@@ -59,11 +59,11 @@ pub struct LinkStream {
 }
 
 /// A link whose peer is authenticated. The receiver decides whether it is authorized.
-pub struct AcceptedLink {
+pub struct AcceptedLink<M = Request> {
     pub stream: LinkStream,
     pub certificate: CertificateDer<'static>,
     pub grant: Vec<u8>,
-    pub first_frame: Frame<Request>,
+    pub first_frame: Frame<M>,
 }
 
 struct Hello {
@@ -127,11 +127,11 @@ pub(super) async fn connect_stream(
     .await
 }
 
-pub(super) async fn accept_stream(
+pub(super) async fn accept_stream<M: Message>(
     socket: TcpStream,
     tls: Arc<ServerConfig>,
     encrypts_loopback: bool,
-) -> Result<AcceptedLink, HandshakeError> {
+) -> Result<AcceptedLink<M>, HandshakeError> {
     run_with_timeout(async {
         let hello = Hello::new(socket.peer_addr()?, encrypts_loopback, Vec::new());
         let (mut socket, certificate) = TlsSocket::accept(socket, tls).await?;
@@ -157,10 +157,10 @@ async fn run_with_timeout<T>(
 }
 
 /// Consumes no byte past the frame, because the rest of the stream belongs to an event loop.
-async fn read_first_frame(
+async fn read_first_frame<M: Message>(
     socket: &mut (impl AsyncRead + Unpin),
     version: ProtocolVersion,
-) -> Result<Frame<Request>, HandshakeError> {
+) -> Result<Frame<M>, HandshakeError> {
     let mut frame = vec![0; FRAME_HEADER_SIZE];
     socket.read_exact(&mut frame).await?;
     let frame_bytes = parse_frame_length(&frame)?.filter(|length| *length <= MAX_FIRST_FRAME_BYTES);

@@ -4,7 +4,7 @@ use std::io;
 use std::task::Poll;
 
 use bytes::Bytes;
-use pipevol_protocol::{Frame, FrameError, Message, ProtocolVersion, parse_frame_length};
+use pipevol_protocol::{Frame, FrameError, Message, ProtocolVersion, parse_limited_frame_length};
 use tokio::task::JoinSet;
 
 use super::Connection;
@@ -129,7 +129,10 @@ impl Link {
     /// Returns the next frame that has been received completely.
     pub fn poll_frame<M: Message>(&mut self) -> Result<Option<Frame<M>>, LinkError> {
         let State::Connected(Connection { input, .. }) = &mut self.state else { return Ok(None) };
-        let Some(frame_bytes) = parse_frame_length(input.peek_bytes())? else { return Ok(None) };
+        let Some(frame_bytes) = parse_limited_frame_length(input.peek_bytes(), M::MAX_BLOCK_COUNT)?
+        else {
+            return Ok(None);
+        };
         if input.peek_bytes().len() < frame_bytes {
             input.reserve_message(frame_bytes);
             return Ok(None);
@@ -152,6 +155,12 @@ impl Link {
     pub fn flush(&mut self) -> Result<(), LinkError> {
         let State::Connected(connection) = &mut self.state else { return Ok(()) };
         Ok(connection.flush()?)
+    }
+
+    /// See [`Connection::shut_down_output`].
+    pub fn shut_down_output(&mut self) -> Result<(), LinkError> {
+        let State::Connected(connection) = &mut self.state else { return Ok(()) };
+        Ok(connection.shut_down_output()?)
     }
 
     /// See [`Connection::send_batch`]. The task must yield if it returns true.

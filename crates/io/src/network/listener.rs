@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use pipevol_protocol::{Message, Request};
 use rustls::ServerConfig;
 use tokio::net::{TcpListener, TcpStream};
 
@@ -18,14 +19,15 @@ const LISTEN_BACKLOG: u32 = 4096;
 /// Avoids a busy loop while the process has no free file descriptor.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
-pub struct LinkListener {
+/// `M` is the type of a link's first message.
+pub struct LinkListener<M = Request> {
     listener: TcpListener,
     tls: Arc<ServerConfig>,
     encrypts_loopback: bool,
-    handshakes: HandshakeSet<AcceptedLink>,
+    handshakes: HandshakeSet<AcceptedLink<M>>,
 }
 
-impl LinkListener {
+impl<M: Message> LinkListener<M> {
     /// Must be called within a Tokio runtime.
     pub fn bind(
         address: SocketAddr,
@@ -45,7 +47,7 @@ impl LinkListener {
     }
 
     /// Cancelling it loses no link.
-    pub async fn accept_link(&mut self) -> AcceptedLink {
+    pub async fn accept_link(&mut self) -> AcceptedLink<M> {
         loop {
             tokio::select! {
                 biased;

@@ -39,12 +39,31 @@ pub fn get_assignments(
             limits: record.limits,
             exports: record.exports.iter().map(|export| export.spec.clone()).collect(),
             queries: queries.list_queries(&identity.name, record.id),
+            migration: record.get_source_role(),
             base_snapshots: record.list_base_snapshots(),
             backup_jobs: backup_jobs.remove(&record.id).unwrap_or_default(),
         });
+    let forwarded = (cluster.volumes.iter_forwarded_volumes(&cluster.nodes, &identity.name))
+        .filter(|(record, ..)| !cluster.is_record_suspect(record.id))
+        .map(|(record, export, role)| VolumeAssignment {
+            name: record.name.clone(),
+            spec: VolumeSpec {
+                head_export: Some(export.spec.id),
+                replaced_export: export.replaced_export,
+                ..build_spec(cluster, record, None)
+            },
+            membership: record.membership.clone(),
+            // The source enforces them.
+            limits: Default::default(),
+            exports: vec![export.spec.clone()],
+            queries: Vec::new(),
+            migration: Some(role),
+            base_snapshots: Vec::new(),
+            backup_jobs: Vec::new(),
+        });
     Ok(Some(Assignments {
         version,
-        volumes: volumes.collect(),
+        volumes: volumes.chain(forwarded).collect(),
         recovering_volumes: cluster.recovery.list_frozen_volumes(cluster, &identity.name),
         is_warming_up: !cluster.are_records_checked(),
         requested_copies: cluster.recovery.list_requested_copies(&identity.name),
@@ -96,6 +115,7 @@ fn build_spec(
         head_export: head_export.map(|export| export.spec.id),
         replaced_export: head_export.map_or(record.removed_export, |export| export.replaced_export),
         has_local_client: head_export.is_some_and(|export| export.spec.has_local_client()),
+        migrated_export: record.migration.as_ref().map(|migration| migration.source_export),
         description: cluster.volumes[&record.id]
             .get_description(cluster.term.get_record_key())
             .clone(),

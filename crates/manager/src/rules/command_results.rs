@@ -61,6 +61,10 @@ pub fn find_result_id(
         Operation::Snapshot { action: SnapshotAction::Clone { name, .. }, .. } => {
             (find_record(name)?, 0)
         }
+        Operation::Volume { volume, action: VolumeAction::Attach(request) } if request.migrate => {
+            let record = find_record(volume)?;
+            (record, record.migration.as_ref()?.export.spec.id.0)
+        }
         Operation::Volume { volume, action: VolumeAction::Attach(_) } => {
             let record = find_record(volume)?;
             (record, record.find_export(View::Head)?.spec.id.0)

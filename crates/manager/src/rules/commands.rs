@@ -72,6 +72,8 @@ pub enum Operation {
 pub enum VolumeAction {
     Update(UpdateVolumeRequest),
     Attach(AttachRequest),
+    CommitMigration,
+    AbortMigration,
     Detach,
     Salvage,
     AcceptLoss(AcceptLossRequest),

@@ -151,6 +151,7 @@ pub fn describe_volume(cluster: &Cluster, volume: &Volume) -> VolumeInfo {
         eviction_count: record.membership.eviction_count,
         uri: record.find_export(View::Head).and_then(|export| export.uri.clone()),
         controller: record.controller.clone(),
+        migration: record.describe_migration(),
         replicas,
         id: record.id,
         used_bytes: statuses.map(|status| status.statistics.used_bytes).max().unwrap_or(0),

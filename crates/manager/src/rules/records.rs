@@ -270,6 +270,9 @@ pub(super) struct VolumeRecord {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub base_contents: Option<BaseContents>,
     pub exports: Vec<ExportRecord>,
+    /// The latest live migration, also after its end.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub migration: Option<MigrationRecord>,
     /// [`Self::get_first_export`], while the head has no export because a recovery has removed it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub removed_export: Option<ExportId>,
@@ -286,6 +289,25 @@ pub(super) struct VolumeRecord {
     pub intents: VecDeque<Intent>,
     /// Intents, snapshots and exports share one sequence of ids.
     pub last_id: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct MigrationRecord {
+    pub source: String,
+    /// The head's export on `source`.
+    pub source_export: ExportId,
+    pub destination: String,
+    /// It becomes the head's export when the volume moves.
+    pub export: ExportRecord,
+    pub state: MigrationState,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum MigrationState {
+    Forwarding,
+    Committed { unix_time_ms: u64 },
+    Moved,
+    Aborted { cause: String },
 }
 
 #[derive(Serialize, Deserialize)]

@@ -85,6 +85,16 @@ fn add_volume_routes(router: &mut DocumentedRouter) {
         &route("POST", "/attach"),
         |names, request| names.with_volume_action(VolumeAction::Attach(request)),
     );
+    router.add_command::<NoInput, Attachment>(
+        "commitMigration",
+        &route("POST", "/migration/commit"),
+        |names, _| names.with_volume_action(VolumeAction::CommitMigration),
+    );
+    router.add_command::<NoInput, ()>(
+        "abortMigration",
+        &route("POST", "/migration/abort"),
+        |names, _| names.with_volume_action(VolumeAction::AbortMigration),
+    );
     router.add_command::<NoInput, ()>("detachVolume", &route("POST", "/detach"), |names, _| {
         names.with_volume_action(VolumeAction::Detach)
     });

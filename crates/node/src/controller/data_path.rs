@@ -6,9 +6,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use pipevol_api::{ExportSpec, IoCounters, VolumeAssignment};
-use pipevol_io::{EventLoopPool, Mailbox};
+use pipevol_io::{EventLoopPool, Link, Mailbox};
 use pipevol_protocol::{ExportId, ShardIndex, ShardKey, View, VolumeId};
 use pipevol_replication::{ClientId, ShardCommand, ShardReport};
+use pipevol_supervision::HeadClients;
 use pipevol_supervision::pipeline::{
     ClientMemory, ClientSettings, MemoryAccount, MemoryShare, PipelineConfig, SharedCounters,
     VolumeLimiter,
@@ -18,6 +19,8 @@ use tokio::task::JoinSet;
 
 use super::NodeContext;
 use super::export::{ClientTransport, NegotiatedClient};
+use super::forward_link::ForwardConnector;
+use super::forwarded_task::ForwardedTask;
 use super::inheritance::InheritedNbdConnection;
 use super::link_authorization::LinkAuthorization;
 use super::local_client::LocalClient;
@@ -40,6 +43,8 @@ pub enum DataPathEvent {
 struct ClientHandle {
     mailbox: Mailbox<ClientInput>,
     export: ExportSpec,
+    /// The destination's export, if a migration forwards this client.
+    forwarded_export: Option<ExportId>,
     counters: SharedCounters,
     is_draining: bool,
     _permit: OwnedSemaphorePermit,
@@ -47,8 +52,15 @@ struct ClientHandle {
 
 impl ClientHandle {
     /// Any change of a specification reopens its export, which then knows no earlier connection.
-    fn close_if_removed(&mut self, exports: &[ExportSpec], deadline: Instant) {
-        if !self.is_draining && !exports.contains(&self.export) {
+    fn close_if_removed(
+        &mut self,
+        exports: &[ExportSpec],
+        forwarded_export: Option<ExportId>,
+        deadline: Instant,
+    ) {
+        let is_aborted =
+            self.forwarded_export.is_some() && self.forwarded_export != forwarded_export;
+        if !self.is_draining && (is_aborted || !exports.contains(&self.export)) {
             self.is_draining = true;
             self.mailbox.send(ClientInput::Close { deadline });
         }
@@ -59,6 +71,8 @@ impl ClientHandle {
 pub struct DataPath {
     pub authorization: LinkAuthorization,
     volume: VolumeId,
+    started_at: Instant,
+    connector: ForwardConnector,
     shards: Vec<Mailbox<ShardInput>>,
     event_loops: Arc<EventLoopPool>,
     shard_exits: JoinSet<()>,
@@ -82,6 +96,12 @@ impl DataPath {
         let mut data_path = Self {
             authorization: LinkAuthorization::new(context),
             volume: assignment.spec.id,
+            started_at: Instant::now(),
+            connector: ForwardConnector {
+                connector: context.link_settings.connector.clone(),
+                credential: context.credential.clone(),
+                agent: context.agent.clone(),
+            },
             shards: Vec::new(),
             event_loops: context.event_loops.clone(),
             shard_exits: JoinSet::new(),
@@ -140,6 +160,10 @@ impl DataPath {
 
     pub fn add_client(&mut self, negotiated: NegotiatedClient) {
         let NegotiatedClient { export, transport, open_at, permit } = negotiated;
+        let (open_at, forwarded_export) = match transport {
+            ClientTransport::Forwarded(_, export) => (self.started_at, Some(export)),
+            _ => (open_at, None),
+        };
         self.last_client = self.last_client.successor();
         let (client, counters) = (self.last_client, SharedCounters::default());
         let config = PipelineConfig {
@@ -158,9 +182,28 @@ impl DataPath {
         let spawned = match transport {
             ClientTransport::Nbd(stream, session, connection) => {
                 self.event_loops.spawn_task(self.volume, |context, mailbox| {
-                    let pipeline =
-                        create_pipeline(context, mailbox, self.volume, &self.shards, config);
+                    let pipeline = create_pipeline(
+                        context,
+                        mailbox,
+                        self.volume,
+                        &self.shards,
+                        &self.connector,
+                        config,
+                    );
                     NbdTask::new(context, stream, session, connection, open_at, pipeline, span)
+                })
+            }
+            ClientTransport::Forwarded(stream, _) => {
+                self.event_loops.spawn_task(self.volume, |context, mailbox| {
+                    let pipeline = create_pipeline(
+                        context,
+                        mailbox,
+                        self.volume,
+                        &self.shards,
+                        &self.connector,
+                        config,
+                    );
+                    Ok(ForwardedTask::new(Link::new(context, stream)?, open_at, pipeline))
                 })
             }
             ClientTransport::VhostQueue(queue, connection) => {
@@ -169,7 +212,14 @@ impl DataPath {
                         context,
                         queue,
                         connection,
-                        create_pipeline(context, mailbox, self.volume, &self.shards, config),
+                        create_pipeline(
+                            context,
+                            mailbox,
+                            self.volume,
+                            &self.shards,
+                            &self.connector,
+                            config,
+                        ),
                         self.copy_pause.clone(),
                         span,
                     )
@@ -183,6 +233,7 @@ impl DataPath {
         let handle = ClientHandle {
             mailbox: mailbox.clone(),
             export,
+            forwarded_export,
             counters,
             is_draining: false,
             _permit: permit,
@@ -216,7 +267,14 @@ impl DataPath {
         };
         let mut client = None;
         self.event_loops.spawn_task(self.volume, |context, mailbox| {
-            let pipeline = create_pipeline(context, mailbox, self.volume, &self.shards, config);
+            let pipeline = create_pipeline(
+                context,
+                mailbox,
+                self.volume,
+                &self.shards,
+                &self.connector,
+                config,
+            );
             let (handle, task) = LocalClient::new(context, pipeline);
             client = Some(handle);
             Ok(task)
@@ -235,10 +293,13 @@ impl DataPath {
         }
     }
 
-    /// Drains and closes the clients of every export that is not in `exports`.
-    pub fn retain_clients(&mut self, exports: &[ExportSpec]) {
+    /// Drains and closes the clients of every export and migration that `assignment` lacks.
+    pub fn retain_clients(&mut self, assignment: &VolumeAssignment) {
+        let forwarded_export = assignment.get_forwarded_export();
         let deadline = Instant::now() + DRAIN_TIMEOUT;
-        self.clients.values_mut().for_each(|client| client.close_if_removed(exports, deadline));
+        self.clients.values_mut().for_each(|client| {
+            client.close_if_removed(&assignment.exports, forwarded_export, deadline)
+        });
     }
 
     /// Applies to the clients of the exports, also to later ones. Local clients end with the volume's stop.
@@ -278,6 +339,17 @@ impl DataPath {
         self.clients.values().any(|client| client.is_draining)
     }
 
+    pub fn get_head_clients(&self) -> HeadClients {
+        let clients = self
+            .clients
+            .values()
+            .filter(|client| client.export.view == View::Head && !client.is_draining);
+        HeadClients {
+            has_local: clients.clone().any(|client| client.forwarded_export.is_none()),
+            has_forwarded: clients.clone().any(|client| client.forwarded_export.is_some()),
+        }
+    }
+
     pub fn has_clients(&self) -> bool {
         !self.clients.is_empty()
     }
@@ -305,6 +377,7 @@ fn build_settings(assignment: &VolumeAssignment, limiter: Option<VolumeLimiter>)
     ClientSettings {
         size_bytes: assignment.spec.size_bytes,
         io_timeout: Duration::from_millis(assignment.spec.io_timeout_ms),
+        forward_target: assignment.get_forward_target().cloned(),
         limiter: limiter.or_else(|| VolumeLimiter::new(assignment.limits, Instant::now())),
     }
 }
@@ -352,14 +425,15 @@ mod tests {
         let mut client = ClientHandle {
             mailbox: mailbox.unwrap(),
             export: export.clone(),
+            forwarded_export: None,
             counters: SharedCounters::default(),
             is_draining: false,
             _permit: Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap(),
         };
-        client.close_if_removed(std::slice::from_ref(&export), Instant::now());
+        client.close_if_removed(std::slice::from_ref(&export), None, Instant::now());
         assert!(!client.is_draining);
         let renamed = ExportSpec { ambiguous_names: vec![String::new()], ..export };
-        client.close_if_removed(&[renamed], Instant::now());
+        client.close_if_removed(&[renamed], None, Instant::now());
         assert!(client.is_draining);
         client.mailbox.wait_closed().await;
     }

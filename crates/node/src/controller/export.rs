@@ -11,7 +11,7 @@ use pipevol_api::{
     ExportReport, ExportSpec, ExportState, Frontend, TlsCredential, VolumeAssignment,
 };
 use pipevol_frontend::vhost_user::StartedQueue;
-use pipevol_io::Stream;
+use pipevol_io::{LinkStream, Stream};
 use pipevol_protocol::{ExportId, View, VolumeId};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Sleep, sleep};
@@ -40,6 +40,8 @@ pub struct NegotiatedClient {
 pub enum ClientTransport {
     Nbd(Stream, NbdSession, ConnectionHandle),
     VhostQueue(StartedQueue, Arc<ConnectionHandle>),
+    /// A link from the destination of a migration, with that node's export.
+    Forwarded(LinkStream, ExportId),
 }
 
 pub struct ExportSet {
@@ -49,6 +51,7 @@ pub struct ExportSet {
     volume_size_bytes: u64,
     exports: Vec<Export>,
     is_accepting: bool,
+    forwarded_permits: Arc<Semaphore>,
 }
 
 impl ExportSet {
@@ -60,6 +63,8 @@ impl ExportSet {
             volume_size_bytes: 0,
             exports: Vec::new(),
             is_accepting: true,
+            // The link of a closed connection or of a stopped queue can outlast its permit on the destination.
+            forwarded_permits: Semaphore::new(2 * MAX_CONNECTION_COUNT).into(),
         }
     }
 
@@ -99,6 +104,21 @@ impl ExportSet {
         }
     }
 
+    /// The requests of the link run under the head's export.
+    pub fn admit_link(
+        &self,
+        stream: LinkStream,
+        forwarded_export: ExportId,
+    ) -> Option<NegotiatedClient> {
+        let head = self.exports.iter().find(|export| export.spec.view == View::Head)?;
+        Some(NegotiatedClient {
+            export: head.spec.clone(),
+            transport: ClientTransport::Forwarded(stream, forwarded_export),
+            open_at: Instant::now(),
+            permit: acquire_permit(self.forwarded_permits.clone())?,
+        })
+    }
+
     /// Meanwhile, new connections wait in the listeners.
     pub fn set_accepting(&mut self, is_accepting: bool) {
         self.is_accepting = is_accepting;
@@ -108,6 +128,16 @@ impl ExportSet {
         self.exports
             .iter()
             .any(|export| matches!(&export.server, Server::Nbd(server) if server.has_handshakes()))
+    }
+
+    /// Whether the head has a connection that need not be a client of the data path, as one without a running queue.
+    pub fn has_idle_head_connection(&self) -> bool {
+        self.exports.iter().filter(|export| export.spec.view == View::Head).any(|export| {
+            match &export.server {
+                Server::Nbd(server) => server.has_handshakes(),
+                Server::Vhost(server) => server.has_connections(),
+            }
+        })
     }
 
     /// Removes every export. The clients must be drained.

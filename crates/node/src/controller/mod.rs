@@ -15,6 +15,8 @@ mod data_path;
 mod descriptor_budget;
 mod diff_queries;
 mod export;
+mod forward_link;
+mod forwarded_task;
 mod handover;
 mod inheritance;
 mod link_authorization;
@@ -38,14 +40,16 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use pipevol_api::{ApiError, ControllerConfig, NodeAgent, NodeReport, Registration, TlsCredential};
+use pipevol_api::{
+    ApiError, ControllerConfig, NodeAgent, NodeReport, NodeRole, Registration, TlsCredential,
+    allow_role,
+};
 use pipevol_files::claim_inheritance;
-use pipevol_io::{EventLoopPool, LinkConnector};
+use pipevol_io::{EventLoopPool, LinkConnector, LinkListener};
 use pipevol_protocol::{BootId, Checksum};
 use pipevol_replication::channels::MAX_CHANNEL_COUNT;
 use pipevol_replication::{CopyBudget, ShardLimits};
 use pipevol_supervision::pipeline::MemoryBudget;
-use tokio::net::TcpListener;
 
 use self::assignment_cache::AssignmentCache;
 pub use self::handover::ProcessReplacer;
@@ -62,7 +66,6 @@ use crate::health::{HealthListenError, start_health_server};
 use crate::stage_reporter::start_stage_reporter;
 
 const KERNEL_BOOT_ID_FILE: &str = "/proc/sys/kernel/random/boot_id";
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 #[derive(Debug, thiserror::Error)]
 pub enum ControllerError {
@@ -146,13 +149,22 @@ pub async fn run_controller(
     let _stage_reporter =
         start_stage_reporter(context.event_loops.get_stage_registry(), &context.agent);
     let agent = context.agent.clone();
+    let tls = context.credential.build_server_config(allow_role(NodeRole::Controller));
     let mut supervisor = Supervisor::start(context, cache, inheritance);
-    let result = tokio::select! {
-        biased;
-        () = shutdown => Ok(()),
-        never = serve_volumes(&mut supervisor, &agent, replacer) => match never {},
-        () = release_memory_after_bursts(&memory_budget) => Ok(()),
-        result = accept_readiness_probes(node.listen) => result,
+    // A successful connection to this address means that the cached exports are listening.
+    let address = node.listen;
+    let result = match LinkListener::bind(address, tls, cluster.encrypt_loopback) {
+        Ok(listener) => {
+            tracing::info!(%address, "controller is ready");
+            supervisor.set_listener(listener);
+            tokio::select! {
+                biased;
+                () = shutdown => Ok(()),
+                never = serve_volumes(&mut supervisor, &agent, replacer) => match never {},
+                () = release_memory_after_bursts(&memory_budget) => Ok(()),
+            }
+        }
+        Err(cause) => Err(ControllerError::Listen { address, cause }),
     };
     supervisor.stop_volumes().await;
     result
@@ -163,16 +175,4 @@ fn read_boot_id(path: &Path) -> Option<BootId> {
         tracing::warn!(?path, %error, "no boot id: every client counts as remote after a power loss")
     });
     Some(BootId(Checksum::compute(&contents.ok()?).0.into()))
-}
-
-/// A successful connection to `address` means that the cached exports are listening.
-async fn accept_readiness_probes(address: SocketAddr) -> Result<(), ControllerError> {
-    let listener = TcpListener::bind(address).await;
-    let listener = listener.map_err(|cause| ControllerError::Listen { address, cause })?;
-    tracing::info!(%address, "controller is ready");
-    loop {
-        if listener.accept().await.is_err() {
-            tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
-        }
-    }
 }

@@ -5,10 +5,13 @@ use std::time::Instant;
 use pipevol_io::{Context, Mailbox};
 use pipevol_protocol::{ShardIndex, VolumeId};
 use pipevol_replication::{ClientId, ShardReply, ShardRequest};
-use pipevol_supervision::pipeline::{self, ClientSettings, PipelineConfig, PipelineOutput};
+use pipevol_supervision::pipeline::{
+    self, ClientSettings, ForwardLink, PipelineConfig, PipelineOutput,
+};
 use tokio::sync::oneshot;
 
 use super::batch_timer::BatchTimer;
+use super::forward_link::{ForwardConnector, OwnerLink};
 use super::inheritance::InheritedNbdConnection;
 use super::shard_task::ShardInput;
 
@@ -51,6 +54,7 @@ pub struct ShardMailboxes {
     context: Context,
     /// Each with the requests that the batcher holds.
     shards: Vec<(Mailbox<ShardInput>, Vec<ShardInput>)>,
+    owner_link: OwnerLink,
     batch_timer: BatchTimer,
     drain_signal: Option<oneshot::Sender<()>>,
 }
@@ -60,6 +64,7 @@ pub fn create_pipeline<C>(
     mailbox: &Mailbox<ClientInput>,
     volume: VolumeId,
     shards: &[Mailbox<ShardInput>],
+    connector: &ForwardConnector,
     config: PipelineConfig,
 ) -> Pipeline<C> {
     for shard in shards {
@@ -69,6 +74,7 @@ pub fn create_pipeline<C>(
         client: config.client,
         context: context.clone(),
         shards: shards.iter().map(|shard| (shard.clone(), Vec::new())).collect(),
+        owner_link: OwnerLink::new(connector.clone(), context, volume, config.export),
         batch_timer: BatchTimer::new(context, volume),
         drain_signal: None,
     };
@@ -76,6 +82,10 @@ pub fn create_pipeline<C>(
 }
 
 impl PipelineOutput for ShardMailboxes {
+    fn get_forward_link(&mut self) -> &mut impl ForwardLink {
+        &mut self.owner_link
+    }
+
     fn queue_request(&mut self, shard: ShardIndex, request: ShardRequest) {
         self.shards[usize::from(shard.0)].1.push(ShardInput::Request(request));
     }

@@ -6,9 +6,9 @@ use std::pin::pin;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use pipevol_api::{Assignments, AssignmentsVersion, NodeAgent, VolumeAssignment};
-use pipevol_io::lock_mutex;
-use pipevol_protocol::VolumeId;
+use pipevol_api::{Assignments, AssignmentsVersion, Claims, NodeAgent, Subject, VolumeAssignment};
+use pipevol_io::{AcceptedLink, LinkListener, lock_mutex};
+use pipevol_protocol::{Epoch, ForwardRequest, VolumeId};
 use pipevol_replication::HostEvidence;
 use pipevol_supervision::{AssignmentTracker, HandoverObstacle, is_cache_confirmed};
 use tokio::sync::{mpsc, watch};
@@ -60,6 +60,8 @@ pub struct Supervisor {
     tasks: JoinSet<(VolumeId, Option<StopCause>)>,
     assignments: watch::Receiver<Option<Arc<Assignments>>>,
     handover_order: Option<StepOrder>,
+    /// For the destinations of migrations.
+    listener: Option<LinkListener<ForwardRequest>>,
 }
 
 impl Supervisor {
@@ -76,15 +78,20 @@ impl Supervisor {
             volumes: BTreeMap::new(),
             tasks: JoinSet::new(),
             handover_order: None,
+            listener: None,
         };
         supervisor.adopt_volumes(inheritance);
         for cached in cached_volumes {
             if !supervisor.volumes.contains_key(&cached.spec.id) {
-                supervisor.start_volume(&cached, Vec::new());
+                supervisor.start_volume(&cached, Vec::new(), None);
                 supervisor.unconfirmed_volumes.insert(cached.spec.id, cached);
             }
         }
         supervisor
+    }
+
+    pub fn set_listener(&mut self, listener: LinkListener<ForwardRequest>) {
+        self.listener = Some(listener);
     }
 
     /// No volume may be running. `inheritance` is from the previous process, or from this one if its
@@ -93,7 +100,7 @@ impl Supervisor {
         for InheritedVolume { assignment, synced_epoch, exports } in inheritance.volumes {
             let volume = assignment.spec.id;
             synced_epoch.into_iter().for_each(|epoch| self.cache.set_synced_epoch(volume, epoch));
-            self.start_volume(&assignment, exports);
+            self.start_volume(&assignment, exports, synced_epoch);
             self.unconfirmed_volumes.insert(volume, assignment);
         }
         for (volume, assignment) in self.tracker.get_assignments().clone() {
@@ -116,7 +123,20 @@ impl Supervisor {
                     self.report_cache_state();
                 }
                 Some(Ok((volume, _))) = self.tasks.join_next() => self.handle_task_exit(volume),
+                Some(link) = async { Some(self.listener.as_mut()?.accept_link().await) } => self.route_link(link),
             }
+        }
+    }
+
+    /// The destination dials again, so a link that precedes its assignment is only closed.
+    fn route_link(&self, link: AcceptedLink<ForwardRequest>) {
+        if let Some(Claims { subject: Subject::Node(node), .. }) =
+            Claims::from_certificate(&link.certificate)
+            && !self.context.agent.get_assignments().permissions.is_revoked(&node)
+            && let ForwardRequest::Open { volume, export } = link.first_frame.message
+            && let Some(task) = self.volumes.get(&volume)
+        {
+            let _ = task.send(VolumeInput::Link { node: node.name, export, stream: link.stream });
         }
     }
 
@@ -211,7 +231,7 @@ impl Supervisor {
         }
         let is_new = !self.volumes.contains_key(&volume);
         if let (Some(assignment), true) = (&update.assignment, is_new) {
-            self.start_volume(assignment, Vec::new());
+            self.start_volume(assignment, Vec::new(), None);
         }
         // If the task has ended, `handle_task_exit` updates its successor.
         let _ = self.volumes[&volume].send(VolumeInput::Update(update));
@@ -220,13 +240,18 @@ impl Supervisor {
         }
     }
 
-    fn start_volume(&mut self, assignment: &VolumeAssignment, exports: Vec<InheritedExport>) {
+    fn start_volume(
+        &mut self,
+        assignment: &VolumeAssignment,
+        exports: Vec<InheritedExport>,
+        predecessor_epoch: Option<Epoch>,
+    ) {
         let volume = assignment.spec.id;
         let _span = tracing::info_span!("volume", name = assignment.name).entered();
         let (sender, updates) = mpsc::unbounded_channel();
 
         let synced_epoch = self.cache.find_synced_epoch(volume);
-        let host = HostEvidence { boot_id: self.context.boot_id, synced_epoch };
+        let host = HostEvidence { boot_id: self.context.boot_id, synced_epoch, predecessor_epoch };
         let task =
             VolumeTask::new(self.context.clone(), assignment.clone(), host, exports, updates);
         self.volumes.insert(volume, sender);
@@ -244,6 +269,7 @@ async fn supervise_volume(
         Err(error) => Err(error),
     };
     match result {
+        Ok(StopCause::Migrated) => tracing::info!("stopped for the move to another node"),
         Ok(StopCause::Failed(cause)) => tracing::warn!(?cause, "the volume's controller stopped"),
         Ok(cause) => return (volume, Some(cause)),
         Err(error) => tracing::error!(%error, "the volume's controller failed"),

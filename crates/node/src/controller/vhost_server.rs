@@ -104,6 +104,10 @@ impl VhostServer {
         Poll::Ready(())
     }
 
+    pub fn has_connections(&self) -> bool {
+        self.detach_senders.iter().any(|sender| !sender.is_closed())
+    }
+
     /// The queues must be drained.
     pub async fn detach_connections(mut self) -> Vec<InheritedVhostConnection> {
         let receivers = Vec::from_iter(self.detach_senders.drain(..).filter_map(|connection| {

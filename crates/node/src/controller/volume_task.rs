@@ -6,8 +6,9 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use pipevol_api::{EventKind, NodeEvent, VolumeAssignment, VolumeReport};
-use pipevol_protocol::{CommitOutcome, OwnerId, RecordCopy, VolumeEvent};
+use pipevol_api::{EventKind, MigrationReport, NodeEvent, VolumeAssignment, VolumeReport};
+use pipevol_io::LinkStream;
+use pipevol_protocol::{CommitOutcome, ExportId, OwnerId, RecordCopy, VolumeEvent};
 use pipevol_replication::HostEvidence;
 use pipevol_supervision::{DriverAction, HandoverObstacle, HandoverStep, VolumeDriver};
 use tokio::sync::mpsc;
@@ -34,6 +35,12 @@ pub enum VolumeInput {
     Update(VolumeUpdate),
     /// `None` cancels the handover.
     Handover(Option<StepOrder>),
+    /// A controller node asks to forward a client of its export.
+    Link {
+        node: String,
+        export: ExportId,
+        stream: LinkStream,
+    },
 }
 
 pub struct VolumeUpdate {
@@ -43,8 +50,12 @@ pub struct VolumeUpdate {
 }
 
 pub enum StopCause {
-    Requested { synced_record: Option<Arc<RecordCopy>> },
+    Requested {
+        synced_record: Option<Arc<RecordCopy>>,
+    },
     HandedOver(Box<InheritedVolume>),
+    /// The volume moves to the destination of its migration, unless the manager has missed this stop.
+    Migrated,
     Failed(FailureCause),
 }
 
@@ -67,6 +78,7 @@ pub struct VolumeTask {
     updates: mpsc::UnboundedReceiver<VolumeInput>,
     handover_order: Option<StepOrder>,
     handshake_deadline: Option<Instant>,
+    migration_report: Option<MigrationReport>,
     /// Present from the last step of a handover, if the volume has exports.
     inheritance: Option<Box<InheritedVolume>>,
 }
@@ -100,6 +112,7 @@ impl VolumeTask {
             updates,
             handover_order: None,
             handshake_deadline: None,
+            migration_report: None,
             inheritance: None,
         })
     }
@@ -122,6 +135,7 @@ impl VolumeTask {
             self.execute_actions(now)?;
         }
         self.publish_obstacle(now);
+        self.publish_migration_report(now);
         self.publish_report(now);
         if self.driver.has_applied_updates() {
             self.guards.clear();
@@ -140,6 +154,13 @@ impl VolumeTask {
                     self.driver.handle_update(update.assignment);
                 }
                 VolumeInput::Handover(order) => self.begin_handover_step(order).await,
+                VolumeInput::Link { node, export, stream } => {
+                    if self.driver.find_forwarded_export(&node) == Some(export)
+                        && let Some(client) = self.exports.admit_link(stream, export)
+                    {
+                        self.data_path.add_client(client);
+                    }
+                }
             },
             client = self.exports.wait_for_client() => {
                 client.into_iter().for_each(|client| self.data_path.add_client(client));
@@ -193,6 +214,24 @@ impl VolumeTask {
         });
     }
 
+    fn publish_migration_report(&mut self, now: Instant) {
+        let mut clients = self.data_path.get_head_clients();
+        clients.has_local |= self.exports.has_idle_head_connection();
+        let report = match self.driver.get_assignment().get_forward_target() {
+            Some(_) => (self.exports.list_reports().pop())
+                .map(|export| MigrationReport::Destination(export.id, export.state)),
+            None => self.driver.build_source_report(now, clients),
+        };
+        if self.migration_report != report {
+            self.migration_report.clone_from(&report);
+            let volume = self.driver.get_assignment().spec.id;
+            self.context.agent.update_report(|node| {
+                node.migrations.remove(&volume);
+                node.migrations.extend(report.map(|report| (volume, report)));
+            });
+        }
+    }
+
     /// Connections that are already detached go to the next process, however the controller has ended.
     fn build_stop_cause(&mut self, result: Result<(), FailureCause>) -> StopCause {
         let synced_record =
@@ -202,6 +241,7 @@ impl VolumeTask {
                 volume.synced_epoch = synced_record.map(|record| record.membership.epoch);
                 StopCause::HandedOver(volume)
             }
+            (None, Ok(())) if self.driver.is_moving() => StopCause::Migrated,
             (None, Ok(())) => StopCause::Requested { synced_record },
             (None, Err(cause)) => StopCause::Failed(cause),
         }
@@ -215,7 +255,7 @@ impl VolumeTask {
                     self.data_path.authorization.set_replicas(&assignment.spec.replicas);
                     self.backup_jobs.retain_jobs(&assignment.backup_jobs);
                     self.exports.retain_exports(&assignment.exports);
-                    self.data_path.retain_clients(&assignment.exports);
+                    self.data_path.retain_clients(assignment);
                 }
                 DriverAction::OpenExports => {
                     self.data_path.configure_clients(assignment);
@@ -288,9 +328,11 @@ impl VolumeTask {
 
 impl Drop for VolumeTask {
     fn drop(&mut self) {
-        self.context
-            .agent
-            .update_report(|node| drop(node.volumes.remove(&self.driver.get_assignment().spec.id)));
+        let volume = self.driver.get_assignment().spec.id;
+        self.context.agent.update_report(|node| {
+            node.volumes.remove(&volume);
+            node.migrations.remove(&volume);
+        });
     }
 }
 

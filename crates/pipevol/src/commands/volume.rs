@@ -65,6 +65,23 @@ Examples:
         /// Take the volume from another controller node, reachable or not, or replace its export
         #[arg(long)]
         force: bool,
+        /// For a live migration: open a second export on --node, which forwards its requests until the volume moves there
+        #[arg(long, requires = "node", conflicts_with_all = ["force", "listen", "single_connection"])]
+        migrate: bool,
+    },
+    /// End a live migration that `volume attach --migrate` has started
+    ///
+    /// Without this command, the volume moves once its second export has a client and its first has none.
+    #[command(after_help = "Example:\n  pipevol volume migrate db --commit")]
+    #[command(group = clap::ArgGroup::new("decision").required(true))]
+    Migrate {
+        name: String,
+        /// Move the volume now, and close its first export
+        #[arg(long, group = "decision")]
+        commit: bool,
+        /// Keep the volume where it is, and close its second export
+        #[arg(long, group = "decision")]
+        abort: bool,
     },
     /// Close the export of a volume
     #[command(after_help = "Example:\n  pipevol volume detach db")]
@@ -263,11 +280,25 @@ pub async fn run(command: Command, client: &Client, context: &Context) -> Result
         Command::Stats { name } => {
             context.print_result(&client.get_volume_statistics(&name).await?, print_statistics)
         }
-        Command::Attach { name, node, export, force } => {
-            let request = AttachRequest { node, force, ..export.prepare_request(&name)? };
+        Command::Attach { name, node, export, force, migrate } => {
+            let request = AttachRequest { node, force, migrate, ..export.prepare_request(&name)? };
             let attachment = client.attach_volume(&name, &request);
             let attachment = show_progress(format!("Attaching {name}"), attachment).await?;
             export.report_attachment(&name, attachment, context)
+        }
+        Command::Migrate { name, commit: true, .. } => {
+            let attachment =
+                show_progress(format!("Moving {name}"), client.commit_migration(&name)).await?;
+            let message = format!("Moved volume {name} to node {}", attachment.controller);
+            context.print_change(&attachment, &message)
+        }
+        Command::Migrate { name, .. } => {
+            show_progress(
+                format!("Aborting the migration of {name}"),
+                client.abort_migration(&name),
+            )
+            .await?;
+            context.print_message(&format!("Aborted the migration of volume {name}"))
         }
         Command::Detach { name } => {
             show_progress(format!("Detaching {name}"), client.detach_volume(&name)).await?;

@@ -26,6 +26,17 @@ pub fn print_volumes(volumes: &[VolumeInfo]) {
     table.print();
 }
 
+fn describe_controller(volume: &VolumeInfo) -> String {
+    let controller = &volume.controller;
+    match &volume.migration {
+        Some(migration) if migration.is_committed => {
+            format!("{controller}, moving to {}", migration.node)
+        }
+        Some(migration) => format!("{controller}, with a second export on {}", migration.node),
+        None => controller.clone(),
+    }
+}
+
 pub fn print_volume(volume: &VolumeInfo) {
     let failure_domain = get_variant_name(&volume.failure_domain);
     Table::from_fields([
@@ -34,7 +45,7 @@ pub fn print_volume(volume: &VolumeInfo) {
         ("Size", format!("{} ({} bytes)", format_size(volume.size_bytes), volume.size_bytes)),
         ("Used", format!("{} on each replica", format_size(volume.used_bytes))),
         ("URI", volume.uri.clone().unwrap_or_else(|| "none (detached)".into())),
-        ("Controller", volume.controller.clone()),
+        ("Controller", describe_controller(volume)),
         ("Replicas", format!("{}, one per {failure_domain}", format_replica_counts(volume))),
         ("Min replicas", volume.min_replica_count.to_string()),
         ("Evictions", volume.eviction_count.to_string()),

@@ -31,6 +31,7 @@ mod journal;
 mod listeners;
 mod local_cluster;
 mod managers;
+mod migration;
 mod monitoring;
 mod nbd;
 mod node_files;

@@ -9,8 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use pipevol_protocol::{
-    CatalogChange, Checksum, DiskId, Fence, Intent, IntentAction, MAX_HISTORY_LENGTH, Membership,
-    Position, ShardIndex, UnreachedMember, VolumeEventKind,
+    CatalogChange, Checksum, Continuity, DiskId, Fence, Intent, IntentAction, MAX_HISTORY_LENGTH,
+    Membership, Position, ShardIndex, UnreachedMember, VolumeEventKind,
 };
 
 use super::attempt::{ReplicaTracker, Stage};
@@ -19,7 +19,7 @@ use super::selection::{
     ObservedReplica, SelectionError, is_current, is_proven_member, is_unwritten,
 };
 use super::verdict::{Decision, Evidence, SalvageRequest, SalvageStep, Verdict, decide_takeover};
-use crate::exchange::{Command, Failure, ReconcilePlan, ShardStatus};
+use crate::exchange::{Command, Failure, OpenedSummary, ReconcilePlan, ShardStatus};
 use crate::timing::{MAX_REDIAL_INTERVAL, TAKEOVER_MEMBER_TIMEOUT, TAKEOVER_STALE_TIMEOUT};
 
 /// A member that has failed this many reconciliations is treated as unreached.
@@ -250,6 +250,7 @@ impl Takeover {
         }
         if context.committer.is_idle()
             && (has_every_answer
+                || has_predecessors_members(context)
                 || context.check_deadline(now, started_at + TAKEOVER_STALE_TIMEOUT))
         {
             let has_timeout_ended = started_at + TAKEOVER_MEMBER_TIMEOUT <= now;
@@ -578,6 +579,21 @@ impl Takeover {
     fn is_salvage_pending(&self, context: &VolumeContext) -> bool {
         self.get_salvage_count(context) > context.committer.membership.salvage_count
     }
+}
+
+/// Whether every member that the predecessor has just synced is open, and has not restarted. A stale replica
+/// then knows of no later history, and the predecessor's clients need not wait for its answer.
+fn has_predecessors_members(context: &VolumeContext) -> bool {
+    let membership = &context.committer.membership;
+    let is_continuous = |store: &Option<OpenedSummary>| {
+        store.is_some_and(|store| store.continuity == Continuity::Uninterrupted)
+    };
+    context.host.predecessor_epoch == Some(membership.get_served_stamp().epoch)
+        && membership.healthy_set.iter().all(|disk| {
+            context.get_attempt(*disk).is_some_and(|attempt| {
+                attempt.stage == Stage::Opened && attempt.stores.iter().all(is_continuous)
+            })
+        })
 }
 
 /// For each shard, the highest rank of the `selected` replicas.

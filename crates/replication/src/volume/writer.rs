@@ -20,6 +20,8 @@ pub struct HostEvidence {
     pub boot_id: Option<BootId>,
     /// The epoch of the last [`VolumeController::get_synced_record`] on this node.
     pub synced_epoch: Option<Epoch>,
+    /// The previous owner has just passed the volume on, after it synced the members of this epoch.
+    pub predecessor_epoch: Option<Epoch>,
 }
 
 impl VolumeContext {
@@ -36,7 +38,8 @@ impl VolumeContext {
     }
 
     /// Whether a client of the head's export may still rely on writes that an earlier owner had not synced.
-    /// It can follow a forced attach to a new export, so only a detach or a reboot of its host ends it.
+    /// It can follow a forced attach to a new export, so only a detach or a reboot of its host ends it. After
+    /// a migration, the writer's boot id is not that of its host.
     pub fn may_have_unsynced_client(&self) -> bool {
         let served_epoch = self.committer.membership.get_served_stamp().epoch;
         self.find_attached_writer().is_some_and(|writer| {
@@ -45,7 +48,9 @@ impl VolumeContext {
                 WriterState::Synced => false,
                 WriterState::Unknown => true,
             };
-            let boot_ids = writer.client_boot_id.zip(self.host.boot_id);
+            let may_have_migrated = Some(writer.export) <= self.spec.migrated_export;
+            let boot_ids =
+                writer.client_boot_id.zip(self.host.boot_id).filter(|_| !may_have_migrated);
             has_unsynced_writes && boot_ids.is_none_or(|(old, new)| old == new)
         })
     }

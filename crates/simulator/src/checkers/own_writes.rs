@@ -53,8 +53,9 @@ impl OwnWritesChecker {
     pub(super) fn record_spec(&mut self, node: NodeId, spec: &VolumeSpec) {
         if let Some(export) = spec.head_export {
             let first_export = spec.replaced_export.unwrap_or(export);
-            self.exports
-                .insert((node, spec.id, export), (!spec.has_local_client).then_some(first_export));
+            // A client that may migrate can outlive its first host.
+            let is_remote = !spec.has_local_client || spec.migrated_export >= Some(first_export);
+            self.exports.insert((node, spec.id, export), is_remote.then_some(first_export));
         }
     }
 

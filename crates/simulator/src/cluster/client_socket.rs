@@ -123,6 +123,9 @@ impl ClientSocket {
             Transport::Tcp => {}
         }
         pipeline.handle_socket_state(self.state);
+    }
+
+    pub fn schedule_proof(&self, context: &mut Context, pipeline: &Pipeline, now: Instant) {
         if context.config.transport == Transport::UnixSocket && pipeline.needs_open_proof() {
             // A proof must be later than its request, and no virtual time may have passed since.
             context.environment.set_timer(self.endpoint, Some(now));

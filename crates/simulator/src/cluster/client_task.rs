@@ -1,48 +1,24 @@
 //! One client connection and its [`Pipeline`].
 
 use std::collections::{BTreeMap, VecDeque};
-use std::task::Waker;
 use std::time::{Duration, Instant};
 
-use pipevol_api::ExportSpec;
+use pipevol_api::{ExportSpec, VolumeAssignment};
 use pipevol_checker::{OperationId, Request};
 use pipevol_protocol::{
-    ExportId, Operation, OperationResult, OwnerId, ShardIndex, View, VolumeId, VolumeSpec,
+    ExportId, Operation, OperationError, OperationResult, OwnerId, View, VolumeId,
 };
-use pipevol_replication::{ClientId, ShardRequest};
-use pipevol_supervision::pipeline::{
-    self, ClientMemory, ClientSettings, MemoryAccount, MemoryBudget, MemoryShare, PipelineConfig,
-    PipelineOutput,
-};
+use pipevol_replication::ClientId;
+use pipevol_supervision::pipeline::{self, ClientSettings};
 
 use super::Context;
 use super::client_socket::{ClientSocket, InheritedSocket};
+use super::pipeline_output::{PendingOutput, build_settings, create_pipeline};
 use crate::checkers::{CheckResult, Invocation, completion};
 use crate::environment::{Time, Turn};
 use crate::message::{Endpoint, Machine, Message, NodeId, Route};
 
-/// No connection waits for the node's memory.
-const MEMORY_BUDGET_BYTES: u64 = 1 << 40;
-
-pub(super) type Pipeline = pipeline::Pipeline<OperationId, ShardBatches>;
-
-#[derive(Default)]
-pub(super) struct ShardBatches {
-    queued: Vec<(ShardIndex, ShardRequest)>,
-    sent: Vec<(ShardIndex, ShardRequest)>,
-}
-
-impl PipelineOutput for ShardBatches {
-    fn queue_request(&mut self, shard: ShardIndex, request: ShardRequest) {
-        self.queued.push((shard, request));
-    }
-
-    fn send_batches(&mut self) {
-        self.sent.append(&mut self.queued);
-    }
-
-    fn report_drained(&mut self) {}
-}
+pub(super) type Pipeline = pipeline::Pipeline<OperationId, PendingOutput>;
 
 #[derive(Clone, Copy, Debug)]
 pub struct ClientInfo {
@@ -54,6 +30,12 @@ pub struct ClientInfo {
     pub export: ExportId,
     pub size_bytes: u64,
     pub outstanding_count: usize,
+}
+
+impl ClientInfo {
+    pub(super) fn get_endpoint(&self) -> Endpoint {
+        Endpoint { node: self.node, machine: Machine::Router(self.owner, self.id) }
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -84,7 +66,7 @@ pub(super) struct ClientTask {
     pub export_id: pipevol_protocol::ExportId,
     info: ClientInfo,
     shard_count: u16,
-    io_timeout: Duration,
+    settings: ClientSettings,
     socket: ClientSocket,
     shard_queues_stalled_until: Time,
     /// The requests that have arrived, and that the pipeline has not taken.
@@ -111,12 +93,13 @@ impl InheritedClient {
         mut self,
         context: &mut Context,
         owner: OwnerId,
-        spec: &VolumeSpec,
+        assignment: &VolumeAssignment,
     ) -> ClientTask {
         tracing::debug!("successor adopts a connection");
         let info = ClientInfo { owner, ..self.info };
-        let io_timeout = Duration::from_millis(spec.io_timeout_ms);
-        let task = ClientTask::open_connection(context, info, spec.shard_count, io_timeout);
+        let settings = build_settings(assignment, info.size_bytes);
+        let task =
+            ClientTask::open_connection(context, info, assignment.spec.shard_count, settings);
         let endpoint = task.socket.endpoint;
         let invocations = self.operations.values_mut().flat_map(|pending| &mut pending.invocation);
         invocations.for_each(|invocation| invocation.owner = owner);
@@ -132,13 +115,12 @@ impl ClientTask {
         context: &mut Context,
         node: NodeId,
         owner: OwnerId,
-        spec: &VolumeSpec,
+        assignment: &VolumeAssignment,
         export: &ExportSpec,
     ) -> Self {
+        let spec = &assignment.spec;
         let (export, view, size_bytes) =
             (export.id, export.view, export.snapshot_size_bytes.unwrap_or(spec.size_bytes));
-        let (io_timeout, shard_count) =
-            (Duration::from_millis(spec.io_timeout_ms), spec.shard_count);
         Self::open_connection(
             context,
             ClientInfo {
@@ -151,52 +133,47 @@ impl ClientTask {
                 size_bytes,
                 outstanding_count: 0,
             },
-            shard_count,
-            io_timeout,
+            spec.shard_count,
+            build_settings(assignment, size_bytes),
         )
     }
 
     /// Opens another connection to the same export.
     pub fn connect_again(&self, context: &mut Context) -> Self {
-        Self::open_connection(context, self.info, self.shard_count, self.io_timeout)
+        Self::open_connection(context, self.info, self.shard_count, self.settings.clone())
     }
 
     fn open_connection(
         context: &mut Context,
         info: ClientInfo,
         shard_count: u16,
-        io_timeout: Duration,
+        settings: ClientSettings,
     ) -> Self {
-        let ClientInfo { node, owner, export, view, size_bytes, .. } = info;
-        let (id, open_at) =
-            (ClientId(context.environment.allocate_id()), context.environment.read_clock(node));
+        let info = ClientInfo { id: ClientId(context.environment.allocate_id()), ..info };
+        let open_at = context.environment.read_clock(info.node);
         context.client_change_count += 1;
-        let share = MemoryShare::new(&MemoryBudget::new(MEMORY_BUDGET_BYTES).clients);
-        let config = PipelineConfig {
-            client: id,
-            export,
-            open_at,
-            view,
-            snapshot_size_bytes: None,
-            settings: ClientSettings { size_bytes, io_timeout, limiter: None },
-            shard_count,
-            counters: Default::default(),
-            is_paused: false,
-            memory: ClientMemory::new(MemoryAccount::new(&share)),
-        };
-        Self {
+        let task = Self {
             export_id: info.export,
-            info: ClientInfo { id, ..info },
+            info,
             shard_count,
-            io_timeout,
-            socket: ClientSocket::new(
-                Endpoint { node, machine: Machine::Router(owner, id) },
-                open_at,
-            ),
+            socket: ClientSocket::new(info.get_endpoint(), open_at),
             shard_queues_stalled_until: Time::ZERO,
             input: VecDeque::new(),
-            pipeline: Pipeline::new(open_at, config, Default::default(), Waker::noop().clone()),
+            pipeline: create_pipeline(open_at, &info, open_at, shard_count, settings.clone()),
+            settings,
             operations: BTreeMap::new(),
+        };
+        context.environment.set_timer(info.get_endpoint(), task.pipeline.poll_timeout());
+        task
+    }
+
+    pub fn get_forward_link(&mut self) -> Option<Route> {
+        self.pipeline.get_output().link
+    }
+
+    fn close_forward_link(&mut self, context: &mut Context) {
+        if let Some(route) = self.get_forward_link() {
+            context.environment.send_message(route, Message::ConnectionClosed);
         }
     }
 
@@ -214,7 +191,8 @@ impl ClientTask {
         context.environment.set_timer(self.socket.endpoint, Some(now));
     }
 
-    pub fn into_inherited(self, context: &mut Context) -> InheritedClient {
+    pub fn into_inherited(mut self, context: &mut Context) -> InheritedClient {
+        self.close_forward_link(context);
         assert!(self.pipeline.is_drained(), "a handover passes on a connection that has requests");
         let Self { info, socket, input, operations, .. } = self;
         InheritedClient { info, socket: socket.into_inherited(context), input, operations }
@@ -251,12 +229,16 @@ impl ClientTask {
         ClientInfo { outstanding_count: self.operations.len(), ..self.info }
     }
 
-    pub fn set_head_size(&mut self, size_bytes: u64) {
+    pub fn apply_assignment(&mut self, context: &mut Context, assignment: &VolumeAssignment) {
         if self.info.view == View::Head {
-            self.info.size_bytes = size_bytes;
-            let io_timeout = self.io_timeout;
-            self.pipeline.set_settings(ClientSettings { size_bytes, io_timeout, limiter: None });
+            self.info.size_bytes = assignment.spec.size_bytes;
         }
+        let settings = build_settings(assignment, self.info.size_bytes);
+        if self.settings.forward_target.is_some() {
+            self.schedule_turn(context);
+        }
+        self.settings = settings.clone();
+        self.pipeline.set_settings(settings);
     }
 
     pub fn submit_operation(
@@ -272,14 +254,19 @@ impl ClientTask {
 
     /// Closes the export's end. The requests that the router has submitted still reach the shards.
     pub fn disconnect(mut self, context: &mut Context) {
+        self.close_forward_link(context);
         context.environment.discard_messages(|route| route.to == self.socket.endpoint);
         abandon_operations(&mut self.operations, context);
         context.checkers.observe_closed_export(&self.info);
     }
 
-    pub fn run_turn(&mut self, context: &mut Context, turn: Turn) -> CheckResult {
-        let endpoint @ Endpoint { node, machine } = self.socket.endpoint;
-        let now = context.environment.read_clock(node);
+    pub fn run_turn(&mut self, context: &mut Context, mut turn: Turn) -> CheckResult {
+        let endpoint = self.socket.endpoint;
+        let now = context.environment.read_clock(endpoint.node);
+        if let Machine::Forwarding(_) = turn.route.from.machine {
+            let messages = std::mem::take(&mut turn.messages);
+            self.pipeline.get_output().receive_messages(now, Turn { messages, ..turn });
+        }
         for message in turn.messages {
             match message {
                 Message::Submit(id, operation) => self.input.push_back((id, operation)),
@@ -299,16 +286,16 @@ impl ClientTask {
         if self.input.is_empty() {
             self.pipeline.handle_empty_input(now);
         }
-        for (shard, request) in self.pipeline.get_output().sent.drain(..) {
-            let route = Route::for_machines(node, machine, Machine::Shard(self.info.owner, shard));
-            let (message, start) =
-                (Message::ShardRequest(request), self.shard_queues_stalled_until);
-            context.environment.send_message_after(route, message, start);
-        }
+        self.pipeline.get_output().send_messages(
+            context,
+            &self.info,
+            self.shard_queues_stalled_until,
+        );
         for (id, result) in results {
             self.complete_operation(context, now, id, result)?;
         }
         context.environment.set_timer(endpoint, self.pipeline.poll_timeout());
+        self.socket.schedule_proof(context, &self.pipeline, now);
         Ok(())
     }
 
@@ -316,7 +303,7 @@ impl ClientTask {
         while self.pipeline.has_capacity(0)
             && let Some((id, operation)) = self.input.pop_front()
         {
-            let deadline = Some(now + self.io_timeout);
+            let deadline = Some(now + self.settings.io_timeout);
             self.operations.entry(id).and_modify(|pending| pending.deadline = deadline);
             self.pipeline.submit_request(now, id, operation);
         }
@@ -334,7 +321,11 @@ impl ClientTask {
         let resumed_at = context.environment.get_host(self.info.node).resumed_at;
         completion::check_reply_time(id, now, deadline, resumed_at)?;
         context.client_change_count += 1;
-        if let Some(invocation) = pending.and_then(|pending| pending.invocation) {
+        if let Some(mut invocation) = pending.and_then(|pending| pending.invocation) {
+            let link_owner = self.pipeline.get_output().link_owner;
+            if self.settings.forward_target.is_some() && result != Err(OperationError::TimedOut) {
+                (invocation.owner, invocation.export) = link_owner.expect("an owner has answered");
+            }
             tracing::trace!("operation {id} completed: {result:?}");
             context.checkers.observe_completion(&invocation, &result)?;
             let latency = context.environment.now - invocation.invoked_at;

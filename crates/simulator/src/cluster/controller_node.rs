@@ -61,7 +61,7 @@ impl ControllerProcess {
     pub fn adopt_volumes(&mut self, context: &mut Context, inheritance: Vec<InheritedVolume>) {
         for inherited in inheritance {
             let assignment = inherited.assignment.clone();
-            self.create_task(context, &assignment).adopt_clients(context, inherited);
+            self.create_task(context, &assignment, true).adopt_clients(context, inherited);
             self.unconfirmed_volumes.insert(assignment.spec.id, assignment);
         }
     }
@@ -70,9 +70,11 @@ impl ControllerProcess {
         &mut self,
         context: &mut Context,
         assignment: &VolumeAssignment,
+        is_inherited: bool,
     ) -> &mut VolumeTask {
         let owner = OwnerId(context.environment.allocate_id().into());
-        let task = VolumeTask::new(context, self.node, owner, assignment, &self.copy_budget);
+        let task =
+            VolumeTask::new(context, self.node, owner, assignment, &self.copy_budget, is_inherited);
         self.tasks.entry(owner).or_insert(task)
     }
 
@@ -139,11 +141,16 @@ impl ControllerProcess {
     }
 
     fn dispatch_turn(&mut self, context: &mut Context, turn: Turn) -> CheckResult {
-        let (Machine::Volume(owner) | Machine::Shard(owner, _) | Machine::Router(owner, _)) =
-            turn.route.to.machine
-        else {
-            self.run_control_turn(context, turn);
-            return Ok(());
+        let owner = match turn.route.to.machine {
+            Machine::Volume(owner) | Machine::Shard(owner, _) | Machine::Router(owner, _) => owner,
+            Machine::Forwarding(volume) => {
+                let task = self.tasks.iter().find(|(_, task)| task.volume == volume);
+                task.map_or(OwnerId::default(), |(owner, _)| *owner)
+            }
+            _ => {
+                self.run_control_turn(context, turn);
+                return Ok(());
+            }
         };
         let is_handover = self.get_handover_step() == Some(HandoverStep::Stop);
         let Some(task) = self.tasks.get_mut(&owner) else {
@@ -211,7 +218,7 @@ impl ControllerProcess {
                 .map(|(_, assignment)| assignment.clone()),
         );
         for assignment in unstarted {
-            let task = self.create_task(context, &assignment);
+            let task = self.create_task(context, &assignment, false);
             task.apply_assignment(context, Some(assignment));
             task.set_handover_step(context, step);
         }
@@ -222,6 +229,9 @@ impl ControllerProcess {
                 .tasks
                 .values()
                 .filter_map(|task| Some((task.volume, task.build_report()?)))
+                .collect(),
+            migrations: (self.tasks.values())
+                .filter_map(|task| Some((task.volume, task.migration_report.clone()?)))
                 .collect(),
             markers: Some(self.tracker.get_markers().list_evidence(None)),
             ..NodeReport::default()

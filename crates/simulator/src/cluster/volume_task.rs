@@ -3,18 +3,24 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use pipevol_api::{ExportReport, ExportSpec, ExportState, VolumeAssignment, VolumeReport};
+use pipevol_api::{
+    ExportReport, ExportSpec, ExportState, MigrationReport, VolumeAssignment, VolumeReport,
+};
 use pipevol_protocol::{
-    CommitRequest, ExportId, GroupProgress, OwnerId, ShardIndex, ShardKey, VolumeEvent,
-    VolumeEventKind, VolumeId,
+    CommitRequest, ExportId, ForwardRequest, GroupProgress, OwnerId, ShardIndex, ShardKey, View,
+    VolumeEvent, VolumeEventKind, VolumeId,
 };
 use pipevol_replication::{ClientId, CopyBudget, HostEvidence};
-use pipevol_supervision::{DriverAction, HandoverObstacle, HandoverStep, VolumeDriver};
+use pipevol_supervision::{
+    DriverAction, HandoverObstacle, HandoverStep, HeadClients, VolumeDriver,
+};
 use rand::Rng;
 
-use super::Context;
 use super::client_task::{ClientTask, InheritedClient};
+use super::forwarded_task::ForwardedTask;
+use super::pipeline_output::build_settings;
 use super::shard_task::ShardTask;
+use super::{ClientInfo, Context};
 use crate::checkers::CheckResult;
 use crate::environment::Turn;
 use crate::message::{Endpoint, Machine, Message, NodeId, Route};
@@ -52,6 +58,9 @@ pub(super) struct VolumeTask {
     pending_commit: Option<PendingCommit>,
     group_progress: Option<GroupProgress>,
     is_paused: bool,
+    started_at: Instant,
+    forwarded_clients: BTreeMap<ClientId, ForwardedTask>,
+    pub migration_report: Option<MigrationReport>,
 }
 
 impl VolumeTask {
@@ -62,6 +71,7 @@ impl VolumeTask {
         owner: OwnerId,
         assignment: &VolumeAssignment,
         copy_budget: &CopyBudget,
+        is_inherited: bool,
     ) -> Self {
         let (spec, limits) = (&assignment.spec, context.config.shard_limits);
         let shards = (0..spec.shard_count).map(ShardIndex).map(|shard| {
@@ -77,9 +87,11 @@ impl VolumeTask {
             )
         });
 
+        let synced_epoch = context.synced_epochs.get(&(node, spec.id)).copied();
         let host = HostEvidence {
             boot_id: Some(*context.boot_ids.entry(node).or_default()),
-            synced_epoch: context.synced_epochs.get(&(node, spec.id)).copied(),
+            synced_epoch,
+            predecessor_epoch: synced_epoch.filter(|_| is_inherited),
         };
         Self {
             volume: spec.id,
@@ -93,13 +105,16 @@ impl VolumeTask {
             pending_commit: None,
             group_progress: None,
             is_paused: false,
+            started_at: context.environment.read_clock(node),
+            forwarded_clients: BTreeMap::new(),
+            migration_report: None,
         }
     }
 
     pub fn adopt_clients(&mut self, context: &mut Context, inherited: InheritedVolume) {
         self.export_ids = inherited.export_ids;
         for client in inherited.clients {
-            let client = client.adopt_client(context, self.owner, &inherited.assignment.spec);
+            let client = client.adopt_client(context, self.owner, &inherited.assignment);
             self.clients.insert(client.get_info().id, client);
         }
     }
@@ -112,7 +127,7 @@ impl VolumeTask {
     }
 
     pub fn find_handover_obstacle(&self) -> Option<HandoverObstacle> {
-        self.driver.find_handover_obstacle(!self.clients.is_empty())
+        self.driver.find_handover_obstacle(self.clients.len() + self.forwarded_clients.len() > 0)
     }
 
     /// Returns the connections at [`HandoverStep::Stop`].
@@ -135,7 +150,10 @@ impl VolumeTask {
     }
 
     fn report_drained_clients(&mut self, context: &mut Context) {
-        if self.is_paused && self.clients.values().all(ClientTask::is_drained) {
+        if self.is_paused
+            && self.clients.values().all(ClientTask::is_drained)
+            && self.forwarded_clients.values().all(|task| task.pipeline.is_drained())
+        {
             self.driver.handle_drained_clients(context.environment.read_clock(self.node));
             self.execute_actions(context);
         }
@@ -144,6 +162,11 @@ impl VolumeTask {
     fn set_paused(&mut self, context: &mut Context, is_paused: bool) {
         self.is_paused = is_paused;
         self.clients.values_mut().for_each(|client| client.set_paused(context, is_paused));
+        let now = context.environment.read_clock(self.node);
+        for task in self.forwarded_clients.values_mut() {
+            task.pipeline.set_paused(is_paused);
+            context.environment.set_timer(task.info.get_endpoint(), Some(now));
+        }
     }
 
     pub fn has_exited(&self) -> bool {
@@ -151,7 +174,8 @@ impl VolumeTask {
     }
 
     pub fn iter_links(&self) -> impl Iterator<Item = Route> {
-        self.shards.values().flat_map(ShardTask::iter_links)
+        let forwarded = self.forwarded_clients.values().map(|task| task.route.to_reverse());
+        self.shards.values().flat_map(ShardTask::iter_links).chain(forwarded)
     }
 
     /// `None` stops the controller.
@@ -162,6 +186,7 @@ impl VolumeTask {
     ) {
         self.driver.handle_update(assignment);
         self.execute_actions(context);
+        self.update_migration_report(context);
     }
 
     /// Disconnects the clients of all other exports, without waiting for their requests.
@@ -186,6 +211,10 @@ impl VolumeTask {
 
     pub fn run_turn(&mut self, context: &mut Context, turn: Turn) -> CheckResult {
         match turn.route.to.machine {
+            Machine::Forwarding(_) => self.run_link_turn(context, turn),
+            Machine::Router(_, client) if self.forwarded_clients.contains_key(&client) => {
+                self.run_forwarded_turn(context, client, turn.messages)
+            }
             Machine::Router(_, client) => match self.clients.get_mut(&client) {
                 Some(client) => client.run_turn(context, turn)?,
                 None => context.refuse_connection(&turn),
@@ -197,6 +226,7 @@ impl VolumeTask {
                         self.shards.remove(&index);
                     } else if let Machine::Router(_, client) = sender
                         && !self.clients.contains_key(&client)
+                        && !self.forwarded_clients.contains_key(&client)
                     {
                         // A real shard learns of a close after the last request of that client.
                         shard.controller.handle_client_closed(client);
@@ -210,18 +240,89 @@ impl VolumeTask {
             }
         }
         self.report_drained_clients(context);
+        self.update_migration_report(context);
         Ok(())
+    }
+
+    fn run_link_turn(&mut self, context: &mut Context, mut turn: Turn) {
+        let route = turn.route;
+        if let Some(&Message::ForwardRequest(ForwardRequest::Open { export, .. })) =
+            turn.messages.first()
+            && self.driver.find_forwarded_export(&route.from.node.to_string()) == Some(export)
+        {
+            turn.messages.remove(0);
+            let (assignment, now) =
+                (self.driver.get_assignment(), context.environment.read_clock(self.node));
+            let info = ClientInfo {
+                id: ClientId(context.environment.allocate_id()),
+                node: self.node,
+                owner: self.owner,
+                volume: self.volume,
+                view: View::Head,
+                export: assignment.spec.head_export.expect("a source has an export"),
+                size_bytes: assignment.spec.size_bytes,
+                outstanding_count: 0,
+            };
+            let mut task =
+                ForwardedTask::new(now, self.started_at, info, (route, export), assignment);
+            task.pipeline.set_paused(self.is_paused);
+            self.forwarded_clients.insert(info.id, task);
+        }
+        match self.forwarded_clients.values().find(|task| task.route == route) {
+            Some(task) => self.run_forwarded_turn(context, task.info.id, turn.messages),
+            None => context.refuse_connection(&turn),
+        }
+    }
+
+    fn run_forwarded_turn(&mut self, context: &mut Context, id: ClientId, messages: Vec<Message>) {
+        let task = self.forwarded_clients.get_mut(&id).expect("the link is open");
+        if !task.run_turn(context, messages) {
+            context.environment.send_message(task.route.to_reverse(), Message::ConnectionClosed);
+            self.forwarded_clients.remove(&id);
+            self.shards.values_mut().for_each(|shard| shard.controller.handle_client_closed(id));
+            self.execute_actions(context);
+        }
+    }
+
+    fn drain_ended_migration(&mut self, context: &mut Context) {
+        let export = self.driver.get_assignment().get_forwarded_export();
+        let tasks = self.forwarded_clients.values_mut();
+        tasks
+            .filter(|task| Some(task.forwarded_export) != export)
+            .for_each(|task| task.begin_drain(context));
+    }
+
+    fn update_migration_report(&mut self, context: &mut Context) {
+        let is_local =
+            |client: &ClientTask| client.is_open() && client.get_info().view == View::Head;
+        let clients = HeadClients {
+            has_local: self.clients.values().any(is_local),
+            has_forwarded: self.forwarded_clients.values().any(|task| !task.is_draining()),
+        };
+        let report = match self.driver.get_assignment().get_forward_target() {
+            Some(_) => self.export_ids.first().map(|id| {
+                MigrationReport::Destination(*id, ExportState::Listening { uri: "uri".into() })
+            }),
+            None => {
+                self.driver.build_source_report(context.environment.read_clock(self.node), clients)
+            }
+        };
+        self.has_urgent_report |= self.migration_report != report;
+        self.migration_report = report;
     }
 
     fn open_exports(&mut self, context: &mut Context) {
         let assignment = self.driver.get_assignment().clone();
-        let spec = &assignment.spec;
-        self.clients.values_mut().for_each(|client| client.set_head_size(spec.size_bytes));
+        self.clients.values_mut().for_each(|client| client.apply_assignment(context, &assignment));
+        for task in self.forwarded_clients.values_mut() {
+            task.pipeline.set_settings(build_settings(&assignment, assignment.spec.size_bytes));
+        }
         for export in &assignment.exports {
             if !self.export_ids.contains(&export.id) {
                 self.export_ids.push(export.id);
                 for _ in 0..CLIENTS_PER_EXPORT {
-                    let client = ClientTask::connect(context, self.node, self.owner, spec, export);
+                    let client =
+                        ClientTask::connect(context, self.node, self.owner, &assignment, export);
                     self.add_client(context, client);
                 }
             }
@@ -229,8 +330,7 @@ impl VolumeTask {
     }
 
     fn handle_messages(&mut self, now: Instant, Turn { route, messages }: Turn) {
-        let controller =
-            self.driver.get_controller_mut().expect("a task starts with an assignment");
+        let Some(controller) = self.driver.get_controller_mut() else { return };
         for message in messages {
             let outcome = match (message, route.from.machine) {
                 (Message::ShardReport(report), Machine::Shard(_, shard)) => {
@@ -254,9 +354,13 @@ impl VolumeTask {
 
     fn execute_actions(&mut self, context: &mut Context) {
         let now = context.environment.read_clock(self.node);
-        while let Some(action) = self.driver.poll_action(now, false) {
+        while let Some(action) = self
+            .driver
+            .poll_action(now, self.forwarded_clients.values().any(ForwardedTask::is_draining))
+        {
             match action {
                 DriverAction::RetainExports => {
+                    self.drain_ended_migration(context);
                     self.retain_exports(context, &self.driver.get_assignment().exports.clone())
                 }
                 DriverAction::OpenExports => self.open_exports(context),
@@ -270,6 +374,11 @@ impl VolumeTask {
                 DriverAction::QueryFinished => self.has_urgent_report = true,
                 DriverAction::Stopped { .. } => {
                     self.retain_exports(context, &[]);
+                    for task in std::mem::take(&mut self.forwarded_clients).into_values() {
+                        context
+                            .environment
+                            .send_message(task.route.to_reverse(), Message::ConnectionClosed);
+                    }
                     for shard in self.shards.keys() {
                         self.send_to_shard(context, *shard, Message::ShardExit);
                     }

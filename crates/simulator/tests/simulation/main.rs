@@ -25,6 +25,7 @@ mod intermittent_faults;
 mod kept_replicas;
 mod late_evictions;
 mod lost_marks;
+mod migration;
 mod old_metadata;
 mod overload;
 mod partial_damage;

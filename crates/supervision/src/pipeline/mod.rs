@@ -3,6 +3,8 @@
 
 mod circuit_breaker;
 mod client_memory;
+mod forwarded_client;
+mod forwarder;
 mod limiter;
 mod memory_budget;
 mod request_summary;
@@ -12,7 +14,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::task::Waker;
 use std::time::{Duration, Instant};
 
-use pipevol_api::IoCounters;
+use pipevol_api::{ForwardTarget, IoCounters};
 use pipevol_protocol::{ExportId, Operation, OperationError, OperationResult, ShardIndex, View};
 use pipevol_replication::{
     ClientId, RequestRouter, RouterAction, RouterConfig, ShardReply, ShardRequest,
@@ -20,6 +22,9 @@ use pipevol_replication::{
 
 use self::circuit_breaker::{CircuitBreaker, Probe};
 pub use self::client_memory::{ClientMemory, SocketQueues};
+pub use self::forwarded_client::ForwardedClient;
+pub use self::forwarder::{ForwardLink, LinkClosed};
+use self::forwarder::{Forwarder, HeldRequest};
 pub use self::limiter::VolumeLimiter;
 use self::limiter::{Admission, ClientLimiter};
 pub use self::memory_budget::{MemoryAccount, MemoryBudget, MemoryShare};
@@ -36,6 +41,9 @@ const PROOF_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// Receives what a [`Pipeline`] sends. It is a type parameter, so that a request is moved only once.
 pub trait PipelineOutput {
+    /// It is used only while the settings have a [`ClientSettings::forward_target`].
+    fn get_forward_link(&mut self) -> &mut impl ForwardLink;
+
     /// The request leaves with the next [`Self::send_batches`].
     fn queue_request(&mut self, shard: ShardIndex, request: ShardRequest);
 
@@ -68,6 +76,8 @@ pub struct ClientSettings {
     pub size_bytes: u64,
     pub io_timeout: Duration,
     pub limiter: Option<VolumeLimiter>,
+    /// Requests go to this node instead of the shards. A client that has used the shards never gets one.
+    pub forward_target: Option<ForwardTarget>,
 }
 
 /// Written by one connection once per batch, and read a few times per second.
@@ -104,6 +114,7 @@ pub struct Pipeline<C, O> {
     waker: Waker,
     batcher: WriteBatcher,
     router: RequestRouter<RequestOwner<C>>,
+    forwarder: Option<Box<Forwarder<RequestOwner<C>>>>,
     /// Includes the deferred and the rejected requests.
     request_count: usize,
     reserved_bytes: u64,
@@ -143,7 +154,11 @@ impl<C, O: PipelineOutput> Pipeline<C, O> {
             shard_count: config.shard_count,
             io_timeout: config.settings.io_timeout,
         });
+        let ClientSettings { ref forward_target, io_timeout, .. } = config.settings;
+        let forwarder =
+            forward_target.clone().map(|target| Forwarder::new(now, target, io_timeout).into());
         let mut pipeline = Self {
+            forwarder,
             output,
             waker: waker.clone(),
             batcher: WriteBatcher::new(now),
@@ -197,6 +212,20 @@ impl<C, O: PipelineOutput> Pipeline<C, O> {
         let PipelineConfig { client, snapshot_size_bytes, ref settings, .. } = self.config;
         self.router.set_size(snapshot_size_bytes.unwrap_or(settings.size_bytes));
         self.router.set_io_timeout(settings.io_timeout);
+        match (&mut self.forwarder, &settings.forward_target) {
+            (Some(forwarder), Some(target)) => {
+                (forwarder.target, forwarder.io_timeout) = (target.clone(), settings.io_timeout);
+            }
+            // This node now owns the volume. Its takeover fences what the link has carried.
+            (forwarder, _) => {
+                self.output.get_forward_link().close_link();
+                let requests =
+                    forwarder.take().into_iter().flat_map(|forwarder| forwarder.into_requests());
+                for HeldRequest { context, operation, submitted_at } in requests {
+                    self.router.submit(submitted_at, context, operation);
+                }
+            }
+        }
         let inflight_count = self.count_inflight_requests();
         let join_limiter =
             |volume| ClientLimiter::new(volume, client, self.waker.clone(), inflight_count);
@@ -247,12 +276,16 @@ impl<C, O: PipelineOutput> Pipeline<C, O> {
             .into_iter()
             .flatten()
             .chain(self.config.memory.poll_timeout())
+            .chain(self.forwarder.as_ref().and_then(|forwarder| forwarder.poll_timeout()))
             .min()
     }
 
     /// Whether a write waits for [`Self::handle_socket_state`] with a newer proof.
     pub fn needs_open_proof(&self) -> bool {
-        !self.is_empty() && self.router.get_proof_request().is_some()
+        match &self.forwarder {
+            Some(forwarder) => forwarder.needs_open_proof(),
+            None => !self.is_empty() && self.router.get_proof_request().is_some(),
+        }
     }
 
     /// See [`RequestRouter::extend_held_writes`].
@@ -265,6 +298,7 @@ impl<C, O: PipelineOutput> Pipeline<C, O> {
         if state.open_at > self.open_at {
             (self.open_at, self.proof_deadline) = (state.open_at, None);
         }
+        self.forwarder.iter_mut().for_each(|forwarder| forwarder.handle_socket_state(state));
         self.router.handle_open_proof(state.open_at);
         if let Some(ended_before) = state.input_ended_before {
             self.router.handle_input_end(ended_before);
@@ -323,7 +357,13 @@ impl<C, O: PipelineOutput> Pipeline<C, O> {
                     matches!(operation, Operation::Write { is_durable: false, .. });
                 self.batcher.record_request(is_plain_write.then_some(context.1.length_bytes));
                 self.output.record_admission(now, context.1.received_at);
-                self.router.submit(now, RequestOwner::Client(context), operation);
+                route_request(
+                    &mut self.router,
+                    &mut self.forwarder,
+                    now,
+                    RequestOwner::Client(context),
+                    operation,
+                );
             }
             Admission::Deferred(retry_at) => {
                 self.deferred = Some(DeferredRequest { context, operation, retry_at });
@@ -344,6 +384,9 @@ impl<C, O: PipelineOutput> Pipeline<C, O> {
             self.admit_request(now, request.context, request.operation);
         }
         self.router.handle_timeout(now);
+        if let Some(forwarder) = &mut self.forwarder {
+            forwarder.advance(now, self.output.get_forward_link());
+        }
         let inflight_count = self.count_inflight_requests();
         self.execute_actions(now, complete_request);
         if self.batcher.record_depth(now, self.count_inflight_requests()) {
@@ -378,7 +421,10 @@ impl<C, O: PipelineOutput> Pipeline<C, O> {
         for context in self.rejected.drain(..) {
             finish_request(context, Err(OperationError::TimedOut));
         }
-        while let Some(action) = self.router.poll_action() {
+        while let Some(action) = self.router.poll_action().or_else(|| {
+            let (context, result) = self.forwarder.as_mut()?.poll_result()?;
+            Some(RouterAction::Complete { context, result })
+        }) {
             match action {
                 RouterAction::Submit { shard, request } => {
                     self.output.queue_request(shard, request);
@@ -393,7 +439,13 @@ impl<C, O: PipelineOutput> Pipeline<C, O> {
                         let wait_time = now - context.1.received_at;
                         for &probe in self.breaker.handle_blocked_timeout(now, wait_time) {
                             let operation = probe.build_operation(context.1.offset);
-                            self.router.submit(now, RequestOwner::Breaker(probe), operation);
+                            route_request(
+                                &mut self.router,
+                                &mut self.forwarder,
+                                now,
+                                RequestOwner::Breaker(probe),
+                                operation,
+                            );
                         }
                     }
                     finish_request(context, result);
@@ -401,6 +453,19 @@ impl<C, O: PipelineOutput> Pipeline<C, O> {
             }
         }
         counters.inflight_count = self.count_inflight_requests() as u64;
+    }
+}
+
+fn route_request<C>(
+    router: &mut RequestRouter<C>,
+    forwarder: &mut Option<Box<Forwarder<C>>>,
+    now: Instant,
+    context: C,
+    operation: Operation,
+) {
+    match forwarder {
+        Some(forwarder) => forwarder.submit_request(now, context, operation),
+        None => router.submit(now, context, operation),
     }
 }
 

@@ -9,7 +9,9 @@ use vhost::vhost_user::message::VhostUserVringAddr;
 
 use super::{Device, QueueState};
 use crate::vhost_user::ProtocolError;
+use crate::vhost_user::dirty_log::DirtyLog;
 use crate::vhost_user::inflight::{InflightRegion, InheritedInflightRegion};
+use crate::vhost_user::mapping::InheritedMapping;
 use crate::vhost_user::memory::InheritedRegion;
 use crate::vhost_user::notifier::Notifier;
 use crate::vhost_user::queue::QueueSettings;
@@ -22,6 +24,7 @@ pub struct InheritedDevice {
     queues: Vec<InheritedQueue>,
     regions: Vec<InheritedRegion>,
     inflight: Option<InheritedInflightRegion>,
+    dirty_log: Option<InheritedMapping>,
     request_socket: Option<InheritedFile>,
     known_size_bytes: Option<u64>,
 }
@@ -56,6 +59,7 @@ impl Device {
             queues: self.queues.iter_mut().map(suspend_queue).collect::<Result<_, _>>()?,
             regions: self.memory.list_inherited_regions()?,
             inflight: self.inflight.as_ref().map(InflightRegion::to_inherited).transpose()?,
+            dirty_log: self.dirty_log.as_ref().map(|log| log.0.to_inherited()).transpose()?,
             request_socket: self.request_socket.take().map(InheritedFile),
             known_size_bytes: self.known_size_bytes,
         })
@@ -71,6 +75,8 @@ impl Device {
         let map_inflight =
             |region| InflightRegion::from_inherited(region, &self.memory.fault, &self.memory.quota);
         self.inflight = inherited.inflight.map(map_inflight).transpose()?;
+        let map_log = |log: InheritedMapping| log.map_again(&self.memory.fault, &self.memory.quota);
+        self.dirty_log = inherited.dirty_log.map(map_log).transpose()?.map(DirtyLog);
         for ((queue, inherited), index) in self.queues.iter_mut().zip(inherited.queues).zip(0..) {
             *queue = resume_queue(index, inherited)?;
         }

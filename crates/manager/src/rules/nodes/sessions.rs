@@ -235,6 +235,7 @@ pub fn expire_sessions(cluster: &mut Cluster, now: Instant, delay: Duration) {
         cluster.write_queue.start_group();
         volumes::relocate_detached_volume(cluster, now, id);
     }
+    volumes::move_committed_volumes(cluster, now);
     sweep_hosts(cluster, now);
 }
 
@@ -255,6 +256,7 @@ fn mark_node_down(cluster: &mut Cluster, now: Instant, name: &str, cause: &str) 
     end_session(cluster, now, name);
     let message = format!("node {name} is down: {cause}; check its process and network");
     cluster.record_event(now, EventKind::NodeDown, None, Some(name), message);
+    volumes::move_committed_volumes(cluster, now);
 }
 
 fn validate_registration(
@@ -426,6 +428,7 @@ fn apply_report(
             let evidence = report.volumes.values_mut().filter_map(|volume| volume.evidence.take());
             recovery::apply_evidence(cluster, now, name, evidence.collect(), report.markers);
             volumes::apply_volume_reports(cluster, now, name, report.volumes);
+            volumes::apply_migration_reports(cluster, now, name, report.migrations);
             volumes::confirm_closed_exports(cluster, name);
             confirm_fenced_host(cluster, name);
             cluster.nodes.forget_former_volumes(&cluster.warm_up, &mut cluster.write_queue, name);

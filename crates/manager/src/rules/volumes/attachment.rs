@@ -10,6 +10,7 @@ use pipevol_protocol::{ExportId, View, VolumeId};
 
 use super::controller_placement::{choose_attach_node, move_controller};
 use super::enforcement::{require_available, track_closing_export};
+use super::migration::start_migration;
 use super::volume::Volume;
 use super::{notify_controller, update_volume};
 use crate::rules::cluster::Cluster;
@@ -17,7 +18,7 @@ use crate::rules::commands::Outcome;
 use crate::rules::records::{ExportRecord, VolumeRecord};
 
 const MAX_EXPORTS_PER_VOLUME: usize = 64;
-const MAX_URI_LENGTH: usize = 2048;
+pub(super) const MAX_URI_LENGTH: usize = 2048;
 
 impl ExportRecord {
     pub fn get_first_id(&self) -> ExportId {
@@ -61,7 +62,7 @@ impl VolumeRecord {
     }
 
     /// Automation repeats an attach, so only a detach shows that the client has stopped.
-    fn check_export(&self, view: View) -> Result<(), ApiError> {
+    pub(super) fn check_export(&self, view: View) -> Result<(), ApiError> {
         if view == View::Head && self.has_failed_export() {
             return Err(ErrorCode::FailedPrecondition.with_message(self.describe_failed_export()));
         }
@@ -100,6 +101,15 @@ pub(super) fn attach_view(
     view: View,
     request: &AttachRequest,
 ) -> Result<(), ApiError> {
+    if request.migrate {
+        return match view {
+            View::Head => start_migration(cluster, id, request),
+            View::Snapshot(_) => {
+                Err(ErrorCode::InvalidArgument
+                    .with_message("the export of a snapshot cannot migrate"))
+            }
+        };
+    }
     let record = &cluster.volumes[&id].record;
     if view == View::Head && record.is_reverting() {
         return Err(ErrorCode::Pending
@@ -161,7 +171,7 @@ pub(super) fn attach_view(
 
 /// For a move to `controller`. A snapshot's export must neither block it, nor compete for the address of
 /// another volume's export. The caller replaces the export of `attached_view`.
-fn detach_conflicting_snapshots(
+pub(super) fn detach_conflicting_snapshots(
     cluster: &mut Cluster,
     now: Instant,
     id: VolumeId,
@@ -264,7 +274,7 @@ pub(super) fn record_export_states(cluster: &mut Cluster, id: VolumeId) {
 }
 
 /// The export that `request` asks for. It has the id of the view's existing export, if any.
-fn build_export_spec(
+pub(super) fn build_export_spec(
     record: &VolumeRecord,
     view: View,
     request: &AttachRequest,

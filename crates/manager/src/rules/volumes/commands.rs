@@ -16,6 +16,7 @@ use super::attachment::{attach_view, detach_view, get_attach_outcome};
 use super::enforcement::{
     require_available, require_closed_exports, require_enforced, require_stored_size,
 };
+use super::migration::{abort_migration, commit_migration, get_commit_outcome, get_start_outcome};
 use super::retention::accept_loss;
 use super::salvage::salvage_volume;
 use super::{add_volume, notify_controller, reconfigure_volume, remove_volume};
@@ -164,6 +165,8 @@ pub fn execute_volume_action(
     match action {
         VolumeAction::Update(request) => change_settings(cluster, now, id, request)?,
         VolumeAction::Attach(request) => attach_view(cluster, now, id, View::Head, request)?,
+        VolumeAction::CommitMigration => commit_migration(cluster, now, id)?,
+        VolumeAction::AbortMigration => abort_migration(cluster, id)?,
         VolumeAction::Detach => detach_view(cluster, id, View::Head),
         VolumeAction::Salvage => salvage_volume(cluster, now, id)?,
         VolumeAction::AcceptLoss(request) => accept_loss(cluster, id, request.block_count)?,
@@ -191,13 +194,21 @@ pub fn get_volume_outcome(
             }
             Outcome::Volume(descriptions::describe_volume(cluster, volume).into())
         }
+        VolumeAction::Attach(request) if request.migrate => {
+            get_start_outcome(cluster, now, cluster.volumes.find_volume(&cluster.recovery, name)?)?
+        }
+        VolumeAction::CommitMigration => {
+            get_commit_outcome(cluster, now, cluster.volumes.find_volume(&cluster.recovery, name)?)?
+        }
         VolumeAction::Attach(_) => get_attach_outcome(
             cluster,
             now,
             cluster.volumes.find_volume(&cluster.recovery, name)?,
             View::Head,
         )?,
-        VolumeAction::Detach => find_updated_volume().map(|_| Outcome::Done)?,
+        VolumeAction::Detach | VolumeAction::AbortMigration => {
+            find_updated_volume().map(|_| Outcome::Done)?
+        }
         VolumeAction::Salvage => {
             let volume = cluster.volumes.find_volume(&cluster.recovery, name)?;
             require_available(cluster, now, volume).map_err(|error| match volume.salvage_count {

@@ -6,6 +6,7 @@ use pipevol_api::{ApiError, ErrorCode, NodeIdentity, NodeRole};
 use pipevol_protocol::{CommitOutcome, CommitRequest, DiskId, Membership, VolumeId};
 
 use super::enforcement::confirm_fenced_exports;
+use super::migration::move_volume_if_due;
 use super::snapshots::complete_intents;
 use super::{notify_controller, update_volume};
 use crate::rules::cluster::Cluster;
@@ -70,6 +71,7 @@ pub fn handle_commit(
         } else if slow_member.is_none_or(|disk| slowness::request_slow_eviction(cluster, id, disk))
         {
             swap_membership(cluster, now, id, request.membership);
+            move_volume_if_due(cluster, now, id);
         }
     }
     Ok(CommitOutcome::Current(cluster.volumes[&id].record.membership.clone()))

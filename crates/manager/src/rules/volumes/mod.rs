@@ -12,6 +12,7 @@ mod copies;
 mod enforcement;
 mod export_addresses;
 mod export_ports;
+mod migration;
 mod observation;
 mod outages;
 mod replacement;
@@ -47,6 +48,7 @@ pub use self::copies::{
 };
 pub use self::enforcement::{confirm_closed_exports, require_applied, require_available};
 pub use self::export_ports::{ExportPortRecord, merge_export_names};
+pub use self::migration::{apply_migration_reports, move_committed_volumes};
 pub use self::replacement::{discard_old_record, rename_volume};
 pub use self::replicas::{
     add_replica, clear_queued_flag, forget_former_disk, remove_replica, set_moving_replica,
@@ -77,6 +79,8 @@ pub struct Volumes {
     /// For each node, the volumes that list it in [`VolumeRecord::unfenced_nodes`], each with an
     /// assignments counter that closes the export, once one is known.
     closing_exports: BTreeMap<String, BTreeMap<VolumeId, Option<u64>>>,
+    /// The destination of each active migration.
+    migration_destinations: BTreeMap<VolumeId, String>,
 }
 
 impl Deref for Volumes {
@@ -141,6 +145,7 @@ impl Volumes {
 pub fn notify_controller(cluster: &mut Cluster, id: VolumeId) {
     let controller = cluster.volumes[&id].record.controller.clone();
     cluster.volumes.get_volume_mut(id).assignments_counter = cluster.nodes.notify_node(&controller);
+    cluster.volumes.notify_destination(&mut cluster.nodes, id);
 }
 
 /// Adds a volume to memory only.
@@ -163,6 +168,7 @@ fn remove_volume(cluster: &mut Cluster, id: VolumeId) {
     let record = cluster.volumes.by_id.remove(&id).expect("a removed volume has a record").record;
     cluster.repair.forget_volume(&record);
     cluster.images.forget_volume(&record);
+    cluster.volumes.migration_destinations.remove(&id);
     index_placement(cluster, &record, LoadChange::Subtract);
     for name in &record.unfenced_nodes {
         cluster.volumes.get_closing_exports_mut(name).remove(&id);
