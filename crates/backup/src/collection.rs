@@ -270,7 +270,7 @@ impl Repository {
     /// Returns the new length. A later collection may already have dropped some of `used`.
     async fn repack_object(&self, key: &Path, used: &[u32]) -> Result<u64> {
         let (pack, mut builder) =
-            (self.read_pack(key).await?, PackBuilder::with_capacity(used.len()));
+            (self.read_pack(key).await?, PackBuilder::with_capacity(&self.buffers, used.len()));
         for (block, data) in
             used.iter().filter_map(|block| Some((*block, pack.get_data(*block, 1)?)))
         {

@@ -10,6 +10,7 @@ use ring::hkdf::{HKDF_SHA256, Prk, Salt};
 use zerocopy::little_endian::{U16, U32};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
+use crate::buffers::{Buffer, BufferPool};
 use crate::{BackupError, Result};
 
 const MAGIC: [u8; 8] = *b"PVBACKUP";
@@ -59,7 +60,12 @@ impl EncryptionKey {
     }
 }
 
-pub fn seal_object(encryption: Option<&EncryptionKey>, key: &Path, payload: &[u8]) -> Bytes {
+pub fn seal_object(
+    buffers: &BufferPool,
+    encryption: Option<&EncryptionKey>,
+    key: &Path,
+    payload: &[u8],
+) -> Bytes {
     assert!(payload.len() <= MAX_PAYLOAD_BYTES, "the payload of {key} is too long");
     let header = Header {
         magic: MAGIC,
@@ -70,13 +76,13 @@ pub fn seal_object(encryption: Option<&EncryptionKey>, key: &Path, payload: &[u8
         salt: encryption.map(|_| rand::random()).unwrap_or_default(),
     };
     let capacity = HEADER_BYTES + zstd::compress_bound(payload.len()) + TRAILER_BYTES;
-    let mut output = std::io::Cursor::new(Vec::with_capacity(capacity));
-    output.get_mut().extend_from_slice(header.as_bytes());
+    let mut object = buffers.acquire_buffer(capacity);
+    object.extend_from_slice(header.as_bytes());
+    let mut output = std::io::Cursor::new(&mut *object);
     output.set_position(HEADER_BYTES as u64);
     zstd::bulk::Compressor::new(COMPRESSION_LEVEL)
         .and_then(|mut compressor| compressor.compress_to_buffer(payload, &mut output))
         .expect("the buffer has the capacity for any input");
-    let mut object = output.into_inner();
     match encryption {
         Some(encryption) => {
             let (cipher, nonce) = encryption.build_cipher(&header.salt);
@@ -84,17 +90,21 @@ pub fn seal_object(encryption: Option<&EncryptionKey>, key: &Path, payload: &[u8
             let tag = cipher.seal_in_place_separate_tag(nonce, build_aad(&header, key), body);
             object.extend_from_slice(tag.expect("the object is below the cipher's limit").as_ref());
         }
-        None => object.extend(compute_checksums(&object, key)),
+        None => {
+            let checksums = compute_checksums(&object, key);
+            object.extend(checksums);
+        }
     }
-    object.into()
+    Bytes::from_owner(object)
 }
 
 /// Returns the payload.
 pub fn open_object(
+    buffers: &BufferPool,
     encryption: Option<&EncryptionKey>,
     key: &Path,
     mut object: Vec<u8>,
-) -> Result<Vec<u8>> {
+) -> Result<Buffer> {
     let header = parse_header(key, &object)?;
     let report_damage = |reason| BackupError::for_damage(key, reason);
     let report_wrong_key = |reason| BackupError::WrongKey { key: key.to_string(), reason };
@@ -123,9 +133,12 @@ pub fn open_object(
         return Err(report_damage("it was truncated or altered, and fails its checksum"));
     }
     let payload_bytes = header.payload_bytes.get() as usize;
-    let payload = zstd::bulk::decompress(&object[HEADER_BYTES..body_end], payload_bytes).ok();
-    payload
-        .filter(|payload| payload.len() == payload_bytes)
+    let mut payload = buffers.acquire_buffer(payload_bytes);
+    let length = zstd::bulk::Decompressor::new().and_then(|mut decompressor| {
+        decompressor.decompress_to_buffer(&object[HEADER_BYTES..body_end], &mut *payload)
+    });
+    (length.ok() == Some(payload_bytes))
+        .then_some(payload)
         .ok_or_else(|| report_damage("its payload does not decompress"))
 }
 

@@ -9,6 +9,7 @@
 //!
 //! Transfers compress and encrypt on the runtime that polls them, so run them with [`spawn_transfer`].
 
+mod buffers;
 mod catalog;
 mod collection;
 mod download;

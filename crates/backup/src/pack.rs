@@ -3,17 +3,19 @@
 use bytes::Bytes;
 use pipevol_protocol::BLOCK_SIZE;
 
+use crate::buffers::{Buffer, BufferPool};
+
 const NUMBER_BYTES: usize = size_of::<u32>();
 pub const BYTES_PER_BLOCK: usize = BLOCK_SIZE + NUMBER_BYTES;
 
 pub struct PackBuilder {
-    payload: Vec<u8>,
+    payload: Buffer,
     blocks: Vec<u32>,
 }
 
 impl PackBuilder {
-    pub fn with_capacity(block_count: usize) -> Self {
-        let payload = Vec::with_capacity(block_count * BYTES_PER_BLOCK);
+    pub fn with_capacity(buffers: &BufferPool, block_count: usize) -> Self {
+        let payload = buffers.acquire_buffer(block_count * BYTES_PER_BLOCK);
         Self { payload, blocks: Vec::with_capacity(block_count) }
     }
 
@@ -25,7 +27,7 @@ impl PackBuilder {
     }
 
     /// Returns the payload and its blocks. Each number is stored as a difference, which compresses well.
-    pub fn finish_payload(mut self) -> (Vec<u8>, Vec<u32>) {
+    pub fn finish_payload(mut self) -> (Buffer, Vec<u32>) {
         for (previous, block) in [0].iter().chain(&self.blocks).zip(&self.blocks) {
             self.payload.extend((block - previous).to_le_bytes());
         }

@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
+use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt};
 use object_store::path::Path;
 use object_store::{ListResult, ObjectStore, ObjectStoreExt, PutMode};
@@ -12,6 +13,7 @@ use rand::{Rng, SeedableRng};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::buffers::{Buffer, BufferPool};
 use crate::envelope::{self, EncryptionKey, HEADER_BYTES, MAX_OBJECT_BYTES};
 use crate::error::allow_missing;
 use crate::keys::{ChainId, DataKind, DataName, get_layout_key};
@@ -56,6 +58,7 @@ pub struct Repository {
     credentials: Arc<[Secret]>,
     random: Arc<Mutex<StdRng>>,
     pub(crate) layout: Layout,
+    pub(crate) buffers: BufferPool,
 }
 
 impl Repository {
@@ -106,7 +109,14 @@ impl Repository {
         random: StdRng,
     ) -> Self {
         let (encryption, random) = (encryption.map(Arc::new), Arc::new(Mutex::new(random)));
-        Self { store, encryption, credentials: Arc::default(), random, layout }
+        Self {
+            store,
+            encryption,
+            credentials: Arc::default(),
+            random,
+            layout,
+            buffers: BufferPool::default(),
+        }
     }
 
     async fn load_layout(&mut self) -> Result<()> {
@@ -125,8 +135,9 @@ impl Repository {
     }
 
     /// Returns the length of the object. It frees `payload` before the upload.
-    pub(crate) async fn write_object(&self, key: &Path, payload: Vec<u8>) -> Result<u64> {
-        let object = envelope::seal_object(self.encryption.as_deref(), key, &payload);
+    pub(crate) async fn write_object(&self, key: &Path, payload: impl AsRef<[u8]>) -> Result<u64> {
+        let object =
+            envelope::seal_object(&self.buffers, self.encryption.as_deref(), key, payload.as_ref());
         drop(payload);
         let object_bytes = object.len() as u64;
         let result = self.store.put(key, object.into()).await;
@@ -136,7 +147,8 @@ impl Repository {
 
     /// Returns false, and changes nothing, if the object exists.
     pub(crate) async fn create_object(&self, key: &Path, payload: Vec<u8>) -> Result<bool> {
-        let object = envelope::seal_object(self.encryption.as_deref(), key, &payload);
+        let object =
+            envelope::seal_object(&self.buffers, self.encryption.as_deref(), key, &payload);
         match self.store.put_opts(key, object.into(), PutMode::Create.into()).await {
             Ok(_) => Ok(true),
             Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
@@ -144,14 +156,14 @@ impl Repository {
         }
     }
 
-    pub(crate) async fn read_object(&self, key: &Path) -> Result<Vec<u8>> {
+    pub(crate) async fn read_object(&self, key: &Path) -> Result<Buffer> {
         let convert_error = |error| self.convert_read_error(key, error);
         let response = self.store.get(key).await.map_err(convert_error)?;
         if response.meta.size > MAX_OBJECT_BYTES {
             return Err(BackupError::for_damage(key, "it is larger than any that pipevol writes"));
         }
         let object = response.bytes().await.map_err(convert_error)?;
-        envelope::open_object(self.encryption.as_deref(), key, object.into())
+        envelope::open_object(&self.buffers, self.encryption.as_deref(), key, object.into())
     }
 
     pub(crate) async fn write_json(&self, key: &Path, value: &impl Serialize) -> Result<u64> {
@@ -184,7 +196,7 @@ impl Repository {
     }
 
     pub(crate) async fn read_pack(&self, key: &Path) -> Result<Pack> {
-        Pack::parse(self.read_object(key).await?.into())
+        Pack::parse(Bytes::from_owner(self.read_object(key).await?))
             .ok_or_else(|| BackupError::for_damage(key, "its block numbers are invalid"))
     }
 

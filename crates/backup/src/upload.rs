@@ -248,7 +248,7 @@ impl<C: VolumeClient> Upload<C> {
         blocks: Vec<u32>,
     ) -> Result<(DataName, Vec<u32>, u64)> {
         let region_offset = region as u64 * self.repository.layout.get_region_bytes();
-        let mut builder = PackBuilder::with_capacity(blocks.len());
+        let mut builder = PackBuilder::with_capacity(&self.repository.buffers, blocks.len());
         let mut runs = pin!(read_blocks(&*self.client, region_offset, &blocks));
         while let Some((first_block, buffers)) = runs.try_next().await? {
             let contents = buffers.iter().flat_map(|buffer| buffer.chunks(BLOCK_SIZE));
