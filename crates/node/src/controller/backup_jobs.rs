@@ -13,8 +13,8 @@ use pipevol_protocol::{ExportId, JobId, OperationError, View};
 use tokio::sync::{Semaphore, watch};
 
 use super::NodeContext;
-use super::background_client::{BackgroundClient, MemberResources, list_resources};
 use super::data_path::DataPath;
+use super::job_throttle::{JobClient, JobThrottle, MemberResources, list_resources};
 
 /// For the whole process. A running job holds about 400 MiB outside the memory budget.
 static JOB_PERMITS: Semaphore = Semaphore::const_new(2);
@@ -61,10 +61,11 @@ impl BackupJobs {
                 }
                 JobAction::Restore { export, .. } => (View::Head, export),
             };
+            let throttle = JobThrottle::new(&context.copy_budget, self.members.subscribe());
+            let limit_bytes = throttle.limit_bytes.clone();
             let client =
-                data_path.connect_local_client(view, export, order.size_bytes).map(|client| {
-                    BackgroundClient::new(client, &context.copy_budget, self.members.subscribe())
-                });
+                data_path.connect_local_client(view, export, order.size_bytes, Some(throttle));
+            let client = client.map(|client| JobClient { client, limit_bytes });
             let reporter = StatusReporter::new(context.agent.clone(), order.id);
             let (agent, worker_order) = (context.agent.clone(), order.clone());
             let task = spawn_transfer(async move {
@@ -130,7 +131,7 @@ impl Worker {
         Self { agent, order, backup_progress: Arc::default(), restore_progress, reason: None }
     }
 
-    async fn run(&mut self, client: Arc<BackgroundClient>) -> Result<(), BackupError> {
+    async fn run(&mut self, client: Arc<JobClient>) -> Result<(), BackupError> {
         self.reason = Some("it waits for other jobs on its node".into());
         let _permit = self.report_during(JOB_PERMITS.acquire()).await;
         let (mut delay, mut progressed_at, mut completed_bytes) =
@@ -158,7 +159,7 @@ impl Worker {
         }
     }
 
-    async fn run_attempt(&self, client: Arc<BackgroundClient>) -> Result<(), BackupError> {
+    async fn run_attempt(&self, client: Arc<JobClient>) -> Result<(), BackupError> {
         let (repository, id) = (Repository::open(&self.order.target).await?, self.order.backup);
         match self.order.action {
             JobAction::Backup { base, .. } => {

@@ -22,6 +22,7 @@ use super::export::{ClientTransport, NegotiatedClient};
 use super::forward_link::ForwardConnector;
 use super::forwarded_task::ForwardedTask;
 use super::inheritance::InheritedNbdConnection;
+use super::job_throttle::JobThrottle;
 use super::link_authorization::LinkAuthorization;
 use super::local_client::LocalClient;
 use super::nbd_task::NbdTask;
@@ -251,6 +252,7 @@ impl DataPath {
         view: View,
         export: ExportId,
         size_bytes: u64,
+        throttle: Option<JobThrottle>,
     ) -> io::Result<LocalClient> {
         self.last_client = self.last_client.successor();
         let config = PipelineConfig {
@@ -275,7 +277,7 @@ impl DataPath {
                 &self.connector,
                 config,
             );
-            let (handle, task) = LocalClient::new(context, pipeline);
+            let (handle, task) = LocalClient::new(context, pipeline, throttle);
             client = Some(handle);
             Ok(task)
         })?;

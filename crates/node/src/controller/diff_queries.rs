@@ -41,8 +41,12 @@ impl DiffQueries {
             let QueryKind::Diff(request) = kind else { continue };
             self.queries.entry(id).or_insert_with(|| {
                 let view = View::Snapshot(request.snapshot);
-                let client =
-                    data_path.connect_local_client(view, ExportId::default(), request.size_bytes);
+                let client = data_path.connect_local_client(
+                    view,
+                    ExportId::default(),
+                    request.size_bytes,
+                    None,
+                );
                 let task = async move { (id, answer_query(client, request).await) };
                 QueryState::Running(self.tasks.spawn(task))
             });

@@ -6,9 +6,9 @@ use std::time::Instant;
 use pipevol_io::{Context, Task, Turn};
 use pipevol_protocol::{Operation, OperationError, OperationResult};
 use pipevol_supervision::pipeline::SocketState;
-use tokio::sync::mpsc::error::TryRecvError;
 use tokio::sync::{mpsc, oneshot};
 
+use super::job_throttle::{Charge, JobThrottle};
 use super::pipeline::{ClientInput, Pipeline};
 
 type ReplySender = oneshot::Sender<OperationResult>;
@@ -29,10 +29,14 @@ impl Drop for WakeOnDrop {
 }
 
 impl LocalClient {
-    pub fn new(context: &Context, pipeline: Pipeline<ReplySender>) -> (Self, LocalClientTask) {
+    pub fn new(
+        context: &Context,
+        pipeline: Pipeline<(ReplySender, Charge)>,
+        throttle: Option<JobThrottle>,
+    ) -> (Self, LocalClientTask) {
         let (sender, requests) = mpsc::unbounded_channel();
         let client = Self { requests: sender, waker: WakeOnDrop(context.get_waker().clone()) };
-        (client, LocalClientTask { pipeline, requests })
+        (client, LocalClientTask { pipeline, requests, throttle, throttled_request: None })
     }
 
     /// The payload of `operation` must not exceed 1 MiB, which needs no reservation of memory.
@@ -45,8 +49,11 @@ impl LocalClient {
 }
 
 pub struct LocalClientTask {
-    pipeline: Pipeline<ReplySender>,
+    pipeline: Pipeline<(ReplySender, Charge)>,
     requests: mpsc::UnboundedReceiver<(Operation, ReplySender)>,
+    throttle: Option<JobThrottle>,
+    /// It precedes `requests`.
+    throttled_request: Option<(Operation, ReplySender)>,
 }
 
 impl Task for LocalClientTask {
@@ -67,21 +74,13 @@ impl Task for LocalClientTask {
             });
         }
         self.advance_pipeline(now);
-        while self.pipeline.has_capacity(0) {
-            match self.requests.try_recv() {
-                Ok((operation, sender)) => self.pipeline.submit_request(now, sender, operation),
-                Err(TryRecvError::Empty) => {
-                    self.pipeline.handle_empty_input(now);
-                    break;
-                }
-                Err(TryRecvError::Disconnected) => break,
-            }
-        }
-        self.advance_pipeline(now);
+        let is_throttled = self.submit_requests(now);
+        let has_reply = self.advance_pipeline(now);
+        let has_request = self.throttled_request.is_some() || !self.requests.is_empty();
         if self.requests.is_closed() {
             Turn::Exit
         } else if self.pipeline.needs_open_proof()
-            || (self.pipeline.has_capacity(0) && !self.requests.is_empty())
+            || (self.pipeline.has_capacity(0) && has_request && (has_reply || !is_throttled))
         {
             Turn::Yield
         } else {
@@ -91,9 +90,42 @@ impl Task for LocalClientTask {
 }
 
 impl LocalClientTask {
-    fn advance_pipeline(&mut self, now: Instant) {
-        // The receiver is gone if its operation was cancelled.
-        self.pipeline.advance(now, |sender, result| drop(sender.send(result)));
+    /// Returns whether a request waits for the throttle, and so for a reply.
+    fn submit_requests(&mut self, now: Instant) -> bool {
+        while self.pipeline.has_capacity(0) {
+            let request = self.throttled_request.take().or_else(|| self.requests.try_recv().ok());
+            let Some((operation, sender)) = request else { break };
+            let charge = match &mut self.throttle {
+                _ if sender.is_closed() => continue,
+                Some(throttle) => throttle.start_transfer(now, &operation),
+                None => Some(Charge::default()),
+            };
+            match charge {
+                Some(charge) => self.pipeline.submit_request(now, (sender, charge), operation),
+                None => {
+                    self.throttled_request = Some((operation, sender));
+                    break;
+                }
+            }
+        }
+        if self.pipeline.has_capacity(0) {
+            self.pipeline.handle_empty_input(now);
+        }
+        self.throttled_request.is_some()
+    }
+
+    /// Returns whether it has answered a request.
+    fn advance_pipeline(&mut self, now: Instant) -> bool {
+        let mut has_reply = false;
+        self.pipeline.advance(now, |(sender, charge), result| {
+            has_reply = true;
+            if let Some(throttle) = &mut self.throttle {
+                throttle.finish_transfer(now, charge, result.is_ok());
+            }
+            // The receiver is gone if its operation was cancelled.
+            drop(sender.send(result));
+        });
         self.pipeline.get_memory().update_usage(0);
+        has_reply
     }
 }

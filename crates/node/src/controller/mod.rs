@@ -6,7 +6,6 @@
 //! that volume's [`export`]s and [`data_path`]. [`handover`] passes them all to the next process.
 
 mod assignment_cache;
-mod background_client;
 mod backup_jobs;
 mod batch_timer;
 mod channel_policy;
@@ -19,6 +18,7 @@ mod forward_link;
 mod forwarded_task;
 mod handover;
 mod inheritance;
+mod job_throttle;
 mod link_authorization;
 mod listener;
 mod local_client;
