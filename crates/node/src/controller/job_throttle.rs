@@ -32,7 +32,7 @@ pub fn list_resources(assignment: &VolumeAssignment) -> Vec<MemberResources> {
 pub struct JobThrottle {
     account: CopyAccount,
     members: watch::Receiver<Vec<MemberResources>>,
-    /// The limit of the account's latest share.
+    /// The total length of the transfers that fill the account's latest share.
     pub limit_bytes: Arc<AtomicU64>,
 }
 
@@ -52,14 +52,15 @@ impl JobThrottle {
     /// are spread over them, so each is charged its part.
     pub fn start_transfer(&mut self, now: Instant, operation: &Operation) -> Option<Charge> {
         let members = self.members.borrow();
-        let bytes = match operation {
-            Operation::Read { length, .. } => length.div_ceil(members.len().max(1) as u64),
-            Operation::Write { data, .. } => data.len() as u64,
+        let (length, divisor) = match operation {
+            Operation::Read { length, .. } => (*length, members.len().max(1) as u64),
+            Operation::Write { data, .. } => (data.len() as u64, 1),
             // The latency of a listing or a flush says nothing about a queue.
             _ => return Some(Charge::default()),
         };
         let share = self.account.request_share(now, members.as_flattened());
-        self.limit_bytes.store(share.limit_bytes, Relaxed);
+        self.limit_bytes.store(share.limit_bytes.saturating_mul(divisor), Relaxed);
+        let bytes = length.div_ceil(divisor);
         (share.free_bytes > 0).then(|| {
             self.account.start_transfer(now, members.as_flattened(), bytes);
             Charge { resources: members.concat(), bytes, started_at: Some(now) }
