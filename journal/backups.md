@@ -56,7 +56,7 @@ everything after its last flush. A [metadata recovery](bugs/recovered-restore-de
 
 `object_store` always gets explicit keys, and an HTTP client of ours, with the `ring` provider and no proxy. It never contacts an instance metadata address.
 
-## Figures
+## First figures
 
 `scripts/time-backups backups` and `scripts/time-backups scattered-backups --scattered-count 100000` gave these on one 32-core VM, with MinIO and the stores in
 memory, random data and encryption. Each is the median of three runs, with the range. The host delayed the VM in the first two.
@@ -70,15 +70,33 @@ memory, random data and encryption. Each is the median of three runs, with the r
 | 100,000 scattered blocks in 4 TiB | Backup 4.2 s, an equal increment 5.1 s, and a restore of both 3.1 s | |
 | Peak memory of the controller node | 147 MiB (141 to 162) for those, and 482 MiB (443 to 549) for the full volume | Bounded |
 
-The plain transfers run at 3 to 5 GB/s over loopback, without signing their payloads. Nothing has been tuned, and no real network was tried. A backup's threads used
-about 4 CPU seconds for each GiB, half of it in the kernel, so eight of them are not the limit. The first suspects are the copy budget's target of 0.5 ms
-of queueing, and the page faults of a fresh buffer for each pack. At a load average of 100, the same backup took 18 s.
+The plain transfers run at 3 to 5 GB/s over loopback, without signing their payloads. No real network was tried.
 
 I had estimated 200 MiB for a job, from eight packs in flight.
 
+## Tuning
+
+A backup's threads used about 4 CPU seconds for each GiB, so eight of them were not the limit. I suspected page faults, and the copy budget's target of 0.5 ms of queueing.
+`experiments/backup-switches.patch` has the switches and the driver, for the commit "Throttle a backup job on its client's event loop". Each cell lists three alternating runs with 2 GiB on an idle 32-core VM. A backup's cell has the second of two.
+
+| Variant | Backup, s | Restore, s | Tenant's p99 at 80,000 writes/s: alone; beside backups, ms |
+|---|---|---|---|
+| Pooled buffers | 6.25, 4.08, 4.49 | 15.3, 5.04, 5.50 | 13.5, 3.2, 3.0; 11.1, 4.8, 4.5 |
+| The throttle on the event loop | 2.28, 2.13, 2.33 | 6.05, 4.64, 4.89 | 8.5, 3.4, 2.9; 11.0, 5.2, 5.9 |
+| Also transfers of at least 256 KiB | 1.78, 1.88, 1.78 | 3.84, 3.64, 3.64 | 4.6, 3.2, 3.3; 5.5, 15.5, 5.3 |
+| No budget, and 8 MiB in flight | 1.63, 1.73, 1.63 | 1.78, 1.83, 1.63 | 2.9, 4.3, 3.1; 11.5, 188, 40 |
+
+- **The page faults were real, and did not set the time.** They took a quarter of the threads' CPU time, but with pooled buffers a backup still took the 4.1 s of the first figures.
+- **The job measured its own threads.** It took each transfer's latency in a task on its low-priority runtime, whose threads compress, encrypt and sign a pack without yielding. The budget took that for a queue.
+  Charging on the client's event loop halved the time, and removed two locks.
+- **A read was a third of its share,** because it is charged to three members but was sized for one. It is now sized for all. A fixed minimum of 256 KiB was rejected, since it would queue for 2 ms on a link of 1 Gbit/s.
+- **The budget still limits a restore,** at a window of 300 to 400 KiB, and filling a volume with fio took 2.8 to 3.7 s. Without the budget, a tenant's p99 is up to 188 ms, so it stays.
+- Without the budget, a backup takes 1.65 s. Signing the payload, compression and encryption remain, and the plain upload does none of them.
+
+The tenant of these runs writes over a snapshot, and so to fresh pages of tmpfs. Its p99 is above 2 ms without any backup.
+
 ## Not done
 
-- **Snapshot groups and schedules.** So there is no test yet of PostgreSQL on two volumes. `backup create` with several snapshots starts independent jobs.
 - A salvage during a job has a rule, but no test. The job rules are tested only with real processes, not in the manager's simulated fleet.
 - Verification and deletion run on the leading manager, outside any budget, and end with their request's leader.
 - A restore's volume does not move to another controller node.

@@ -151,7 +151,8 @@ async fn delete_expired_backups(
         backups
             .extend(access.repository.list_volume_backups(*volume).await.map_err(convert_error)?);
     }
-    let Some(keep_count) = poll_rules(term, |rules, _| rules.get_keep_count(task)).await? else {
+    let Some(keep_count) = poll_rules(term, |rules, now| rules.get_keep_count(now, task)).await?
+    else {
         return Ok(());
     };
     let expired = select_expired_backups(task, keep_count, &backups);

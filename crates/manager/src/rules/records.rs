@@ -223,6 +223,9 @@ pub(super) struct VolumeRecord {
     /// The default for a volume that release 0.1.0 or 0.2.0 created.
     #[serde(default)]
     pub creation_order: CreationOrder,
+    /// When a recovery last rewrote the record. Any record from before that may be old too.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub recovery_order: Option<CreationOrder>,
     pub name: String,
     /// The volume's former name, if a recovery could not tell which of several volumes had it last.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -634,7 +637,6 @@ pub fn prepare_restored_records(records: Records) -> Result<Records, DecodeError
     for record in decode_records(&records)? {
         match record {
             Record::Recovery(recovery) => writes.delete_record(&recovery),
-            Record::Schedule(schedule) => writes.put_record(&schedule.into_restored()),
             Record::Disk(disk) => {
                 // A removed disk may have been added again.
                 let retirement = disk.retirement.filter(|_| !disk.is_removing());
@@ -660,9 +662,6 @@ pub fn build_recovery_writes(records: &Records) -> Result<Writes, DecodeError> {
         match record {
             Record::Disk(disk) => {
                 writes.insert(disk.get_key(), Some(disk.into_restored().encode_value()));
-            }
-            Record::Schedule(schedule) => {
-                writes.insert(schedule.get_key(), Some(schedule.into_restored().encode_value()));
             }
             Record::Volume(volume) if volume.clone_source.is_none() => {
                 let recovery = RecoveryRecord { volume: volume.id, ..RecoveryRecord::default() };

@@ -181,7 +181,11 @@ fn schedule_from_restored_metadata_deletes_nothing() {
     cluster.run_command("metadata recover --yes");
     // A run within the second of the first one would have its name.
     std::thread::sleep(std::time::Duration::from_secs(1));
-    cluster.build_command("schedule run shop").expect_failure("is from restored metadata");
+    cluster.build_command("schedule run shop").expect_failure("the metadata was recovered");
     let names = list_snapshot_names(&cluster, "data");
     assert_eq!((names.len(), &names[0]), (2, &first_run));
+    cluster.run_command("schedule delete shop");
+    create_schedule(1);
+    cluster.run_command("schedule run shop");
+    wait_until(|| list_snapshot_names(&cluster, "data"), |names| names.len() == 1);
 }

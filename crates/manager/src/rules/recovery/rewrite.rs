@@ -8,6 +8,7 @@ use pipevol_protocol::{Checksum, DiskId, Epoch, Membership, OwnerId, RecordStamp
 use super::assessment::Assessment;
 use super::evidence::Claim;
 use crate::rules::records::{ExportRecord, ReplicaRecord, VolumeRecord};
+use crate::rules::volumes;
 
 pub(super) struct Rewrite {
     pub record: VolumeRecord,
@@ -52,6 +53,8 @@ impl Assessment<'_> {
     ) -> Option<Rewrite> {
         let mut record = VolumeRecord { is_restoring: false, ..self.description?.clone() };
         record.adopt_provisional_snapshots();
+        record.recovery_order =
+            Some(volumes::get_creation_order(&self.cluster.term, &self.cluster.write_queue));
         if !self.is_controller_node(&record.controller) {
             record.controller = spare_controller?;
             record.remove_exports();

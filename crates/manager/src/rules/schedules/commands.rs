@@ -15,6 +15,7 @@ use crate::rules::backups::Backups;
 use crate::rules::cluster::Cluster;
 use crate::rules::commands::{Outcome, ScheduleAction};
 use crate::rules::feature_gate::require_feature_level;
+use crate::rules::volumes::get_creation_order;
 
 const MAX_SCHEDULE_COUNT: usize = 256;
 /// The name of a snapshot adds the time of its run.
@@ -41,7 +42,7 @@ impl Schedules {
                     runs: Vec::new(),
                     last_run: None,
                     last_manual_run: None,
-                    is_restored: false,
+                    creation_order: get_creation_order(&cluster.term, &cluster.write_queue),
                 });
             }
             ScheduleAction::Run => {

@@ -38,8 +38,12 @@ impl Manager {
         task.discard_snapshots(&mut self.cluster, &self.backups, now)
     }
 
-    pub fn get_keep_count(&self, task: &ScheduledTask) -> Result<Option<usize>, ApiError> {
-        self.schedules.get_keep_count(task)
+    pub fn get_keep_count(
+        &self,
+        now: Instant,
+        task: &ScheduledTask,
+    ) -> Result<Option<usize>, ApiError> {
+        self.schedules.get_keep_count(&self.cluster, now, task)
     }
 
     pub fn delete_expired_snapshots(

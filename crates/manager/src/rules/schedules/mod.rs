@@ -21,30 +21,23 @@ pub use self::retention::select_expired_backups;
 use self::runs::Run;
 pub use self::tasks::ScheduledTask;
 use super::cluster::Cluster;
-use super::records::StoredRecord;
+use super::records::{CreationOrder, StoredRecord};
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct ScheduleRecord {
     spec: ScheduleSpec,
+    creation_order: CreationOrder,
     /// Unix time. Each run that was due until then has started, or was reported as missed.
     scheduled_until_ms: u64,
     /// The unfinished runs, oldest first.
     runs: Vec<Run>,
     last_run: Option<RunResult>,
     last_manual_run: Option<RunResult>,
-    /// The record may be from before a change or the deletion of the schedule, so nothing expires by it.
-    is_restored: bool,
 }
 
 impl StoredRecord for ScheduleRecord {
     fn get_key(&self) -> String {
         format!("schedules/{}", self.spec.name)
-    }
-}
-
-impl ScheduleRecord {
-    pub(super) fn into_restored(self) -> Self {
-        Self { is_restored: true, runs: Vec::new(), ..self }
     }
 }
 

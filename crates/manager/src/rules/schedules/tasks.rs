@@ -131,19 +131,26 @@ impl ScheduledTask {
 
 impl Schedules {
     /// Returns `None` if the schedule was deleted since the task started.
-    pub fn get_keep_count(&self, task: &ScheduledTask) -> Result<Option<usize>, ApiError> {
-        let record = self
-            .records
-            .get(&task.schedule)
-            .filter(|record| record.has_run(task.get_snapshot_name()));
-        if record.is_some_and(|record| record.is_restored) {
+    pub fn get_keep_count(
+        &self,
+        cluster: &Cluster,
+        now: Instant,
+        task: &ScheduledTask,
+    ) -> Result<Option<usize>, ApiError> {
+        let record = self.records.get(&task.schedule);
+        let Some(record) = record.filter(|record| record.has_run(task.get_snapshot_name())) else {
+            return Ok(None);
+        };
+        let is_recovered =
+            |volume: &&VolumeRecord| volume.recovery_order >= Some(record.creation_order);
+        if task.list_records(cluster, now)?.iter().any(is_recovered) {
             return Err(ErrorCode::FailedPrecondition.with_message(format!(
-                "the run is complete, but deletes nothing, because schedule {} is from restored metadata and may have \
-                 been changed since; delete the schedule and create it again",
+                "the run is complete, but deletes nothing, because the metadata was recovered and schedule {} may \
+                 have been changed since; delete the schedule and create it again",
                 task.schedule
             )));
         }
-        Ok(record.map(|record| record.spec.keep_count as usize))
+        Ok(Some(record.spec.keep_count as usize))
     }
 
     /// Call it once the task's snapshots, and its backups if it has a target, are complete. With a target, only the
@@ -155,7 +162,7 @@ impl Schedules {
         now: Instant,
         task: &ScheduledTask,
     ) -> Result<(), ApiError> {
-        let Some(keep_count) = self.get_keep_count(task)? else { return Ok(()) };
+        let Some(keep_count) = self.get_keep_count(cluster, now, task)? else { return Ok(()) };
         let keep_count = if task.target.is_some() { 1 } else { keep_count };
         task.delete_snapshots(cluster, backups, now, |snapshots| {
             let own_index =
