@@ -12,7 +12,8 @@ use crate::message::NodeId;
 use crate::random::{Random, RandomExt};
 use crate::simulation::Simulation;
 
-const MAX_VOLUME_COUNT: usize = 2;
+/// The first volume, its clone, and a sibling of that clone, which the manager creates from their base.
+const MAX_VOLUME_COUNT: usize = 3;
 const MAX_SNAPSHOT_COUNT: usize = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -51,11 +52,12 @@ pub(crate) struct CommandPlanner {
     /// Makes snapshot names and volume ids unique.
     command_count: u128,
     drained_node: Option<NodeId>,
+    cloned_snapshot: Option<(VolumeId, String)>,
 }
 
 impl CommandPlanner {
     pub fn new(kinds: Vec<CommandKind>, random: Random) -> Self {
-        Self { kinds, random, command_count: 1, drained_node: None }
+        Self { kinds, random, command_count: 1, drained_node: None, cloned_snapshot: None }
     }
 
     pub fn start_command(&mut self, simulation: &mut Simulation) {
@@ -161,8 +163,13 @@ impl CommandPlanner {
             ],
             (CommandKind::Clone, Some(name)) => {
                 let clone = VolumeId(self.command_count);
+                let earlier = self.cloned_snapshot.take().filter(|(source, name)| {
+                    simulation.inventory.get(source).is_some_and(|names| names.contains_key(name))
+                });
+                let (source, name) =
+                    self.cloned_snapshot.insert(earlier.unwrap_or((volume, name.clone())));
                 vec![
-                    AdminRequest::for_clone(volume, name, clone),
+                    AdminRequest::for_clone(*source, name, clone),
                     AdminRequest::for_attach(clone, None),
                 ]
             }

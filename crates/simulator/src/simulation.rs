@@ -229,7 +229,11 @@ impl Simulation {
             progress::wait_until_healthy(self)?;
             self.cluster.check_identical_replicas(volume)?;
         }
-        completion::check_all_answered(self.cluster.get_checkers())
+        completion::check_all_answered(self.cluster.get_checkers())?;
+        for volume in progress::wait_for_healthy_bases(self)? {
+            self.verify_until_repaired(volume)?;
+        }
+        Ok(())
     }
 
     /// Attaches `volume`, after a detach if the manager refuses that for a revoked export.

@@ -174,6 +174,10 @@ impl Checkers {
         let clone = spec.intent.and_then(|intent| intent.action.get_clone());
         if let Some(id) = clone.filter(|id| !self.observations.is_registered(*id)) {
             self.register_clone(spec.id, id);
+        } else if let Some(id) = clone.filter(|_| is_base_volume(spec.id)) {
+            // The request has named a snapshot as its source.
+            self.unreadable.register_clone(spec.id, id);
+            self.losses.register_clone(spec.id, id);
         }
     }
 

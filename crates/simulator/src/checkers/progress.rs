@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use pipevol_api::{AcceptLossRequest, ErrorCode};
+use pipevol_api::{AcceptLossRequest, ErrorCode, PageQuery};
 use pipevol_checker::Request;
 use pipevol_manager::rules::{NodeAction, SnapshotAction, VolumeAction};
 use pipevol_protocol::{BLOCK_SIZE, DiskId, OperationError, View, VolumeId, VolumeState};
@@ -195,6 +195,20 @@ pub(crate) fn wait_until_healthy(simulation: &mut Simulation) -> CheckResult {
             && simulation.operator.is_idle()
             && simulation.list_volumes().into_iter().all(|volume| is_settled(simulation, volume))
     })
+}
+
+/// Returns the base volumes, once each of them is healthy.
+pub(crate) fn wait_for_healthy_bases(simulation: &mut Simulation) -> CheckResult<Vec<VolumeId>> {
+    let mut volumes = Vec::new();
+    wait_with_salvage(simulation, "healthy base volumes", |simulation| {
+        let query = PageQuery::default();
+        let page = simulation.cluster.call_manager(|manager, _| manager.list_base_volumes(&query));
+        page.is_some_and(|page| {
+            volumes = page.items.iter().map(|volume| volume.id).collect();
+            volumes.iter().all(|volume| is_settled(simulation, *volume))
+        })
+    })?;
+    Ok(volumes)
 }
 
 /// A replica that was rebuilt after `faults_ended_at` must stay a member of an idle volume, unless an

@@ -9,6 +9,7 @@ use pipevol_simulator::{SeedReport, run_seed, run_seeds};
 /// A change that makes one of these unreachable has weakened the simulation.
 const REQUIRED_PATHS: &[&str] = &[
     "channel closes, and its link continues",
+    "clone starts from a base volume",
     "commit outcome is unknown",
     "controller takes over from itself",
     "copy is erased beside a member that has had damage",
@@ -33,6 +34,7 @@ const REQUIRED_PATHS: &[&str] = &[
     "old metadata starts a second history without evidence",
     "read hedged",
     "repair changes a lost range",
+    "replica gets a seed",
     "replica refused a channel of a closed link",
     "replica refused a fenced controller",
     "successor adopts a connection",

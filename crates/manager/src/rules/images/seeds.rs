@@ -35,6 +35,7 @@ pub fn advance_seeds(cluster: &mut Cluster, now: Instant) {
             SeedStep::Queue(source) => {
                 cluster.write_queue.start_group();
                 if volumes::queue_seed(cluster, now, source, id, disk).is_ok() {
+                    tracing::debug!("replica gets a seed");
                     cluster.images.awaited_seeds.insert((id, disk), now);
                 }
             }

@@ -125,6 +125,7 @@ pub fn start_base_clone(
     source: VolumeId,
     record: VolumeRecord,
 ) -> Result<(), ApiError> {
+    tracing::debug!("clone starts from a base volume");
     let record = VolumeRecord { base: cluster.volumes[&source].record.base, ..record };
     queue_clone(cluster, now, source, IntentAction::CloneBase { volume: record.id }, record)
 }
