@@ -8,7 +8,8 @@ use bytes::Bytes;
 use pipevol_protocol::{
     BlockIndex, BlockRange, Continuity, CopyCounter, DifferenceList, DiskId, EncodedRecordCopy,
     Epoch, ExportId, Fence, IntentAction, IntentId, Mutation, OperationError, Position,
-    RecordStamp, Refusal, ReplicaStatistics, ShardIndex, SnapshotId, View, define_counter,
+    RecordStamp, Refusal, ReplicaStatistics, ShardIndex, Slowness, SnapshotId, View,
+    define_counter,
 };
 use smallvec::SmallVec;
 
@@ -181,7 +182,11 @@ pub(crate) enum Command {
         shard_count: u16,
     },
     /// The committed healthy set.
-    SetMembers(Vec<DiskId>),
+    SetMembers {
+        members: Vec<DiskId>,
+        /// The member that it has evicted as slow. Answered by `Rebuilt` once that may join again.
+        learner: Option<(DiskId, AttemptId)>,
+    },
     Configure(ClientPolicy),
     /// Send `copy` to every replica that receives mutations, now and later.
     SetRecordCopy {
@@ -226,6 +231,8 @@ pub(crate) struct ClientPolicy {
     /// With fewer copies among the members, no write or flush is acknowledged.
     pub min_member_count: usize,
     pub copies: CopyCounter,
+    /// See [`pipevol_protocol::ReplicaSpec::accepts_slowness`].
+    pub accepted_slow_replicas: Vec<DiskId>,
 }
 
 /// A comparison of all stored bytes of the members.
@@ -356,6 +363,8 @@ pub(crate) enum Failure {
     HasLostBlocks,
     #[error("its blocks differ from the members' outside the writes that it has missed")]
     Diverged,
+    #[error("it has missed a repair of the members")]
+    MissedRepair,
     #[error("it sent an invalid response")]
     InvalidResponse,
     #[error(transparent)]
@@ -412,6 +421,7 @@ pub(crate) struct PeerStatus {
     pub failure: Option<Failure>,
     /// It is unresponsive although it answers pings.
     pub has_stalled_disk: bool,
+    pub slowness: Option<Slowness>,
     /// The highest cursors of a rebuild's copy and of its check, over all attempts.
     pub rebuild_cursors: [BlockIndex; 2],
     pub statistics: ReplicaStatistics,

@@ -2,13 +2,15 @@
 
 use std::time::Duration;
 
-/// A member is slow when it has made no progress for this long, while its peers were prompt.
+/// A member is slow when requests have waited this long for it alone, and it has sent nothing meanwhile.
+pub(crate) const SILENCE_TIMEOUT: Duration = Duration::from_millis(70);
+/// The same for a member that still sends, but completes no write or answers no ping.
 pub const SLOW_TIMEOUT: Duration = Duration::from_millis(400);
-/// A member that makes progress is slow when one write has waited this long. Load alone queues writes
-/// for longer than [`SLOW_TIMEOUT`], and always at the slowest member.
+/// The same for a sync that a client awaits.
+pub(crate) const SLOW_SYNC_TIMEOUT: Duration = Duration::from_secs(1);
+/// The same for one write of a member that completes others. Load alone queues writes for longer than
+/// [`SLOW_TIMEOUT`], and always at the slowest member.
 pub(crate) const BACKLOG_TIMEOUT: Duration = Duration::from_secs(2);
-/// A member is slow when it has spent this much more time in short pauses than between them.
-pub(crate) const PAUSE_BUDGET: Duration = Duration::from_secs(2);
 /// A replica is dead when its pending I/O has made no progress for this long.
 pub const DEAD_TIMEOUT: Duration = Duration::from_secs(5);
 /// Replaces [`DEAD_TIMEOUT`] for the disk of a replica that is not serving yet, unless its peers are prompt.
@@ -31,8 +33,9 @@ pub(crate) const SURVIVOR_PROGRESS_DELAY: Duration = Duration::from_secs(1);
 
 pub(crate) const ACTIVE_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 pub(crate) const ACTIVE_PING_INTERVAL: Duration = Duration::from_millis(200);
-/// A replica that waits for its rebuild gets a ping at each check, since no request would show its pauses.
-pub(crate) const CANDIDATE_PING_INTERVAL: Duration = Duration::from_millis(10);
+/// The interval of the checks and of the pings while requests wait for one replica alone.
+pub(crate) const AWAITED_CHECK_INTERVAL: Duration = Duration::from_millis(8);
+pub(crate) const AWAITED_PING_INTERVAL: Duration = Duration::from_millis(20);
 /// During a copy, pings measure the queues of its links for the budget.
 pub(crate) const COPY_PING_INTERVAL: Duration = Duration::from_millis(2);
 pub(crate) const IDLE_PING_INTERVAL: Duration = Duration::from_secs(2);

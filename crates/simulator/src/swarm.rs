@@ -118,6 +118,7 @@ fn generate_cluster(random: &mut Random, replica_count: usize) -> ClusterConfig 
             max_block_count: random.choose_value(&[4, 64, 8192]),
             frame_block_count: random.choose_value(&[1, 4, 32]),
             max_target_lag_block_count: random.choose_value(&[8, 16384]),
+            max_learner_lag_block_count: random.choose_value(&[8, 1 << 17, 1 << 17]),
             scan_entry_count: random.choose_value(&[8, 32, 2048]),
             copy_version_count: random.choose_value(&[1, 4, 64]),
             scrub_interval: Duration::from_millis(random.choose_value(&[100, 2000, 2000])),

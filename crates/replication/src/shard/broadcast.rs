@@ -90,7 +90,7 @@ impl ShardController {
             Broadcast::SyncRebuilt(link) => {
                 if let Some(index) = self.replicas.find_by_link(link) {
                     self.report_status(now);
-                    self.report_step(index, AttemptStep::Rebuilt);
+                    self.finish_rebuild(now, index);
                 }
             }
             Broadcast::SyncPromoted(link) => {

@@ -10,7 +10,7 @@ use pipevol_protocol::{
 use super::ShardController;
 use super::broadcast::{Broadcast, CloneSource};
 use super::peer::{Peer, Role};
-use crate::exchange::{Command, Report, ShardCommand};
+use crate::exchange::{AttemptId, Command, Report, ShardCommand};
 
 impl ShardController {
     pub fn handle_command(&mut self, now: Instant, command: ShardCommand) {
@@ -47,14 +47,19 @@ impl ShardController {
             Command::Serve { scrub_start, shard_count } => {
                 self.start_serving(now, scrub_start, shard_count);
             }
-            Command::SetMembers(members) => self.set_members(now, &members),
+            Command::SetMembers { members, learner } => self.set_members(now, &members, learner),
             Command::Configure(policy) => {
                 self.replicas.outbox.policy = policy;
                 // Their exports are checked again.
                 self.requeue_merges(0..BLOCK_LIMIT);
             }
             Command::SetRecordCopy { copy, removal_notices } => {
-                let peers = self.replicas.peers.iter().filter(|peer| peer.role >= Role::Target);
+                // A learner keeps its removal notice until it is promoted.
+                let peers = self
+                    .replicas
+                    .peers
+                    .iter()
+                    .filter(|peer| peer.role >= Role::Target && peer.role != Role::Learner);
                 for (disk, link) in
                     peers.filter_map(|peer| Some((peer.disk, peer.get_open_link()?)))
                 {
@@ -76,7 +81,7 @@ impl ShardController {
                     self.start_rebuild(now, index);
                 }
             }
-            Command::Promote(disk) => self.promote_peer(disk),
+            Command::Promote(disk) => self.promote_peer(now, disk),
             Command::ExecuteIntent(action) => self.execute_intent(action),
             Command::ReleaseCut => self.unreleased_cut = None,
             Command::CompleteIntent(id) => {
@@ -129,10 +134,17 @@ impl ShardController {
         }
     }
 
-    fn set_members(&mut self, now: Instant, members: &[DiskId]) {
+    fn set_members(
+        &mut self,
+        now: Instant,
+        members: &[DiskId],
+        learner: Option<(DiskId, AttemptId)>,
+    ) {
         for peer in self.replicas.peers.iter_mut().filter(|peer| members.contains(&peer.disk)) {
             assert!(peer.role >= Role::Joining, "a replica joined before it was flushed");
-            peer.role = Role::Member;
+            if std::mem::replace(&mut peer.role, Role::Member) != Role::Member {
+                self.slow_replicas.end_probation(peer.disk);
+            }
             self.rebuild_cursors.remove(&peer.disk);
             if let Some(suspicion) = &mut peer.suspicion {
                 suspicion.reported_at = None;
@@ -142,6 +154,11 @@ impl ShardController {
         self.durability.require_sync(self.durability.released().sequence);
         if self.replicas.iter_members().any(|peer| !members.contains(&peer.disk)) {
             self.sequence_removal_barrier();
+        }
+        if let Some((disk, attempt)) = learner
+            && let Some(index) = self.replicas.find_by_disk(disk)
+        {
+            self.demote_member(now, index, attempt);
         }
         self.remove_peers(|peer| peer.role == Role::Member && !members.contains(&peer.disk));
         let member_count =
@@ -168,11 +185,16 @@ impl ShardController {
         }
     }
 
-    fn promote_peer(&mut self, disk: DiskId) {
+    fn promote_peer(&mut self, now: Instant, disk: DiskId) {
+        self.drop_failed_learners(now);
         let Some(index) = self.replicas.find_by_disk(disk) else { return };
         let peer = &mut self.replicas.peers[index];
         if let Some(link) = &peer.link {
             peer.role = Role::Promoting;
+            // A recovery of old metadata takes a store with a removal notice for one that has not joined since.
+            if peer.learner.take().is_some() {
+                self.replicas.outbox.send_record_copy(link.id, &self.record_copy);
+            }
             self.replicas.outbox.send_request(link.id, Request::Confirm);
             self.jobs.start_broadcast(Broadcast::SyncPromoted(link.id));
         }

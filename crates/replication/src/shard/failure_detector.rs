@@ -1,15 +1,12 @@
-//! Decides whether a replica is slow or dead, by comparing its delays with those of its peers.
+//! Decides whether a replica is dead, by comparing its delays with those of its peers.
 //!
 //! The shard samples each replica's waits at every check, so a request costs nothing here. A delay
 //! counts against a replica only while its peers are prompt, and only while this process runs on time.
-//! See journal/eviction-decision.md.
+//! See journal/eviction-decision.md. [`super::excess_latency`] decides whether it is slow.
 
 use std::time::{Duration, Instant};
 
-use crate::timing::{
-    ACTIVE_CHECK_INTERVAL, BACKLOG_TIMEOUT, DEAD_TIMEOUT, PAUSE_BUDGET, SLOW_TIMEOUT,
-    TAKEOVER_MEMBER_TIMEOUT,
-};
+use crate::timing::{ACTIVE_CHECK_INTERVAL, DEAD_TIMEOUT, TAKEOVER_MEMBER_TIMEOUT};
 
 /// A peer is prompt while its own wait is below a rule's timeout divided by this.
 const PROMPTNESS_DIVISOR: u32 = 4;
@@ -64,22 +61,9 @@ struct Rule {
     verdict: Verdict,
 }
 
-const RULES: [Rule; 7] = {
+const RULES: [Rule; 4] = {
     use WaitKind::*;
     [
-        Rule { wait: Link, peer_wait: Link, timeout: SLOW_TIMEOUT, verdict: Verdict::SlowLink },
-        Rule {
-            wait: Write,
-            peer_wait: DiskQueue,
-            timeout: SLOW_TIMEOUT,
-            verdict: Verdict::SlowDisk,
-        },
-        Rule {
-            wait: Backlog,
-            peer_wait: DiskQueue,
-            timeout: BACKLOG_TIMEOUT,
-            verdict: Verdict::SlowDisk,
-        },
         Rule {
             wait: Link,
             peer_wait: Link,
@@ -143,52 +127,26 @@ impl Waits {
 pub(super) struct FailureDetector {
     /// For each rule.
     delays: [Duration; RULES.len()],
-    /// The time in short pauses, less the time between them.
-    pause_time: Duration,
+    /// Set by [`super::slow_replicas::SlowReplicas::judge_replicas`].
+    pub slow_verdict: Option<Verdict>,
     /// See [`Waits::allowance`].
     allowance: Duration,
 }
 
 impl FailureDetector {
-    /// `peers` are the waits of the connected replicas that would remain without this one. The first
-    /// `round_trip` of a wait is network latency, and does not count as a pause.
-    pub fn advance(
-        &mut self,
-        elapsed: Duration,
-        own: &Waits,
-        round_trip: Duration,
-        peers: &[Waits],
-    ) {
+    /// `peers` are the waits of the connected replicas that would remain without this one.
+    pub fn advance(&mut self, elapsed: Duration, own: &Waits, peers: &[Waits]) {
         self.allowance = own.allowance;
-        let (mut stall_time, mut is_shared) = (Duration::ZERO, false);
         for (rule, delay) in RULES.iter().zip(&mut self.delays) {
-            let is_prompt = |peer: &&Waits| {
+            let is_prompt = |peer: &Waits| {
                 let wait = peer.get_duration(rule.peer_wait).max(peer.get_duration(rule.wait));
                 wait < rule.timeout / PROMPTNESS_DIVISOR
             };
-            // A slow member is evicted only while two others remain.
-            let is_slow = rule.verdict <= Verdict::SlowLink;
-            let needed_count = if is_slow { peers.len().clamp(1, 2) } else { 1 };
-            if peers.iter().filter(is_prompt).count() < needed_count {
-                (*delay, is_shared) = (Duration::ZERO, true);
-            } else {
-                *delay = (*delay + elapsed).min(own.get_duration(rule.wait));
-                let pause = delay.saturating_sub(round_trip);
-                if rule.timeout == SLOW_TIMEOUT && pause >= ACTIVE_CHECK_INTERVAL {
-                    stall_time = stall_time.max(elapsed.min(pause));
-                }
-            }
+            *delay = match peers.iter().any(is_prompt) {
+                true => (*delay + elapsed).min(own.get_duration(rule.wait)),
+                false => Duration::ZERO,
+            };
         }
-        self.pause_time = match is_shared {
-            true => Duration::ZERO,
-            false => (self.pause_time + stall_time).saturating_sub(elapsed - stall_time),
-        }
-        .min(PAUSE_BUDGET + SLOW_TIMEOUT);
-    }
-
-    /// An earlier sign of the short pauses that evict a member.
-    pub fn has_frequent_pauses(&self) -> bool {
-        self.pause_time >= SLOW_TIMEOUT
     }
 
     pub fn get_verdict(&self) -> Option<Verdict> {
@@ -199,8 +157,7 @@ impl FailureDetector {
             let allowance = if has_allowance { self.allowance } else { Duration::ZERO };
             *delay >= rule.timeout + allowance
         });
-        let verdict = expired.map(|(rule, _)| rule.verdict).max();
-        verdict.or((self.pause_time >= PAUSE_BUDGET).then_some(Verdict::SlowDisk))
+        expired.map(|(rule, _)| rule.verdict).max().or(self.slow_verdict)
     }
 }
 
@@ -214,6 +171,10 @@ pub(super) struct CheckTimer {
 impl CheckTimer {
     pub fn poll_timeout(&self) -> Option<Instant> {
         self.deadline
+    }
+
+    pub fn get_delay(&self, now: Instant) -> Duration {
+        now - self.deadline.unwrap_or(now)
     }
 
     /// Schedules a check within `interval`.

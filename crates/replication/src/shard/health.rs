@@ -12,9 +12,11 @@ use pipevol_protocol::{
 };
 use smallvec::SmallVec;
 
+use super::excess_latency::AWAITED_THRESHOLD;
 use super::failure_detector::{FailureDetector, Verdict, WaitKind, WaitStarts, Waits};
 use super::peer::{LinkState, Peer, Ping, Role, Suspicion};
 use super::replica_set::{Query, QueryOwner};
+use super::slow_replicas::ClientActivity;
 use super::{Phase, ShardController};
 use crate::exchange::{
     AttemptStep, Failure, LinkId, OpenedSummary, PeerStatus, Report, ShardStatus,
@@ -24,11 +26,11 @@ use crate::lineage::{
 };
 use crate::striping::BLOCK_BYTES;
 use crate::timing::{
-    ACTIVE_CHECK_INTERVAL, ACTIVE_PING_INTERVAL, BLOCKED_CHANGE_TIMEOUT, CANDIDATE_PING_INTERVAL,
-    CONGESTION_ALLOWANCE, COPY_PING_INTERVAL, DEAD_TIMEOUT, DISK_PROBE_INTERVAL,
-    IDLE_EVICTION_DELAY, IDLE_PING_INTERVAL, MAX_REDIAL_INTERVAL, MIN_REDIAL_INTERVAL,
-    SHARED_DELAY_TIMEOUT, SLOW_TIMEOUT, STATUS_INTERVAL, SURVIVOR_PROGRESS_DELAY,
-    TAKEOVER_MEMBER_TIMEOUT,
+    ACTIVE_CHECK_INTERVAL, ACTIVE_PING_INTERVAL, AWAITED_CHECK_INTERVAL, AWAITED_PING_INTERVAL,
+    BLOCKED_CHANGE_TIMEOUT, CONGESTION_ALLOWANCE, COPY_PING_INTERVAL, DEAD_TIMEOUT,
+    DISK_PROBE_INTERVAL, IDLE_EVICTION_DELAY, IDLE_PING_INTERVAL, MAX_REDIAL_INTERVAL,
+    MIN_REDIAL_INTERVAL, SHARED_DELAY_TIMEOUT, SLOW_TIMEOUT, STATUS_INTERVAL,
+    SURVIVOR_PROGRESS_DELAY, TAKEOVER_MEMBER_TIMEOUT,
 };
 
 pub(super) fn is_recent(instant: Option<Instant>, now: Instant, period: Duration) -> bool {
@@ -127,6 +129,7 @@ impl ShardController {
         let previous_ping_at = std::mem::replace(&mut link.answered_ping_at, ping.sent_at);
         let round_trip = now - ping.sent_at;
         link.has_late_answer = round_trip >= DEAD_TIMEOUT;
+        link.latency.record_ping(round_trip);
         let min_round_trip = link.min_round_trip.map_or(round_trip, |min| min.min(round_trip));
         link.min_round_trip = Some(min_round_trip);
         if self.jobs.has_link_transfer() {
@@ -217,12 +220,28 @@ impl ShardController {
             || self.has_waiting_request()
             || suspected_at.is_some()
             || self.jobs.is_cloning()
-            || self.replicas.peers.iter().any(|peer| peer.role != Role::Member);
+            || self.replicas.peers.iter().any(|peer| {
+                peer.role != Role::Member
+                    || peer
+                        .link
+                        .as_ref()
+                        .is_some_and(|link| link.latency.late_pings_since.is_some())
+            });
         self.send_pings(now, is_active, suspected_at);
         if suspected_at.is_some() {
             self.report_failures(now);
         }
-        let interval = if is_active { ACTIVE_CHECK_INTERVAL } else { IDLE_PING_INTERVAL };
+        let mut links = self.replicas.iter_required().filter_map(Peer::get_open_link);
+        let interval = match is_active {
+            false => IDLE_PING_INTERVAL,
+            _ if links.any(|link| {
+                (AWAITED_THRESHOLD..SLOW_TIMEOUT).contains(&link.latency.excess.silence)
+            }) =>
+            {
+                AWAITED_CHECK_INTERVAL
+            }
+            true => ACTIVE_CHECK_INTERVAL,
+        };
         self.check_timer.schedule_check(now, interval);
     }
 
@@ -260,6 +279,8 @@ impl ShardController {
         }
         if self.phase == Phase::Serving {
             self.send_probes(now);
+            self.check_learners(now);
+            self.slow_replicas.comparison.start_if_due(now, &mut self.replicas);
         }
     }
 
@@ -290,6 +311,7 @@ impl ShardController {
             disk: peer.disk,
             failure: peer.suspicion.as_ref().map(|suspicion| suspicion.failure.clone()),
             has_stalled_disk: peer.has_stalled_disk(),
+            slowness: self.slow_replicas.get_history(peer.disk).get_slowness(now),
             rebuild_cursors: self.rebuild_cursors.get(&peer.disk).copied().unwrap_or_default(),
             statistics: ReplicaStatistics {
                 used_bytes: peer.used_bytes,
@@ -416,10 +438,18 @@ impl ShardController {
                     Waits::for_closed_link(now - start.unwrap_or(now))
                 }
             };
-            let round_trip = peer.link.as_ref().and_then(|link| link.min_round_trip);
-            let detector = &mut self.replicas.peers[index].detector;
-            detector.advance(elapsed, &waits, round_trip.unwrap_or_default(), &other_waits);
+            self.replicas.peers[index].detector.advance(elapsed, &waits, &other_waits);
         }
+        if self.phase == Phase::Serving {
+            let awaits_sync = self.durability.has_waiter();
+            let clients =
+                ClientActivity { has_recent_request: self.has_recent_request(now), awaits_sync };
+            self.slow_replicas.judge_replicas(now, &mut self.replicas, clients);
+        }
+    }
+
+    fn has_recent_request(&self, now: Instant) -> bool {
+        is_recent(self.last_request_at, now, IDLE_PING_INTERVAL) || self.has_waiting_request()
     }
 
     /// An attempt ends at this timeout without a verdict, so it must outlast a sync of equally slow disks.
@@ -428,7 +458,7 @@ impl ShardController {
             .is_some_and(|link| link.waits.get_stall(WaitKind::Link) < DEAD_TIMEOUT);
         // Idle members look prompt, and no request waits for the target of a rebuild.
         let is_dead = peer.detector.get_verdict().is_some_and(Verdict::is_dead)
-            && (self.phase, peer.role) != (Phase::Serving, Role::Target);
+            && !matches!((self.phase, peer.role), (Phase::Serving, Role::Target | Role::Learner));
         if answers_pings && !is_dead && !self.is_retained(peer) {
             SHARED_DELAY_TIMEOUT
         } else {
@@ -456,12 +486,14 @@ impl ShardController {
                 link.unheld_block_count > self.limits.max_target_lag_block_count
                     || (delays_writes && (is_late(WaitKind::Write) || is_late(WaitKind::Backlog)))
             }
+            (Role::Learner, _) => false,
             // A candidate stays out only if it would be evicted as a member.
             (Role::Candidate, verdict) => {
-                (verdict.is_some() || peer.detector.has_frequent_pauses())
-                    && self.replicas.has_slow_eviction_quorum(|_| true)
+                verdict.is_some() && self.replicas.has_slow_eviction_quorum(|_| true)
             }
-            (_, verdict) => verdict.is_some() && self.has_waiting_request(),
+            (_, verdict) => {
+                verdict.is_some() && (self.has_waiting_request() || link.latency.has_slow_link)
+            }
         };
         if is_slow { Some(Failure::Slow) } else { peer.is_full.then_some(Failure::Full) }
     }
@@ -490,6 +522,7 @@ impl ShardController {
         let is_copying = self.jobs.has_link_transfer();
         for peer in &mut self.replicas.peers {
             let measures_queue = is_copying && (may_start_round || !peer.is_required());
+            let is_compared = peer.is_required();
             let may_confirm = peer.is_required() && may_start_round;
             let link = peer.link.as_mut();
             let Some(link) = link.filter(|link| link.is_open && link.pending_ping.is_none()) else {
@@ -501,13 +534,15 @@ impl ShardController {
             let is_stalled = link.waits.get_duration(WaitKind::Write) >= ACTIVE_CHECK_INTERVAL
                 || (link.rounds.carried > peer.confirmed_round
                     && link.waits.get_duration(WaitKind::SyncOrRead) >= ACTIVE_CHECK_INTERVAL);
-            let interval = match peer.role {
-                Role::Candidate if self.phase == Phase::Serving => CANDIDATE_PING_INTERVAL,
+            let interval = match () {
                 _ if measures_queue => COPY_PING_INTERVAL,
+                _ if is_active && link.latency.is_awaited() => AWAITED_PING_INTERVAL,
                 _ if is_stalled => ACTIVE_CHECK_INTERVAL,
                 _ => interval,
             };
-            let is_due = link.answered_ping_at + interval <= now
+            let comparison = self.slow_replicas.comparison.needs_ping(link.answered_ping_at);
+            let is_due = (comparison.filter(|_| is_compared))
+                .unwrap_or(link.answered_ping_at + interval <= now)
                 || Some(link.answered_ping_at) < suspected_at;
             if needs_confirmation || is_due {
                 link.pending_ping =

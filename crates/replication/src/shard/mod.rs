@@ -12,12 +12,15 @@ mod comparison;
 mod confirmation;
 mod copy;
 mod durability;
+mod excess_latency;
 mod failure_detector;
 mod flush_predictor;
 mod flush_record;
 mod health;
 mod job_budget;
 mod jobs;
+mod learner;
+mod link_comparison;
 mod log;
 mod loss_guard;
 mod outbox;
@@ -28,6 +31,7 @@ mod rebuild;
 mod replica_set;
 mod retained_memory;
 mod scan;
+mod slow_replicas;
 mod takeover;
 mod target_lag;
 mod traversal;
@@ -55,6 +59,7 @@ use self::peer::Role;
 use self::reads::{FinishedRead, ReadTable, Reader};
 use self::rebuild::TargetCheck;
 use self::replica_set::{Query, QueryKey, QueryOwner, ReplicaSet};
+use self::slow_replicas::{SlowReplicas, record_lags};
 use self::target_lag::TargetThrottle;
 use self::write_fence::{QueuedChange, WriteFence};
 use self::writes::PendingMerge;
@@ -75,6 +80,8 @@ pub struct ShardLimits {
     pub frame_block_count: u64,
     /// A rebuild fails when its target lags this many blocks behind the live writes.
     pub max_target_lag_block_count: u64,
+    /// A learner needs a rebuild once it lags this many blocks.
+    pub max_learner_lag_block_count: u64,
     /// The versions in one index scan of a rebuild. A scan that reads data has an eighth as many.
     pub scan_entry_count: u32,
     /// The most versions in one copy of a rebuild or repair.
@@ -92,6 +99,8 @@ impl Default for ShardLimits {
             max_retained_block_count: 1 << 19,
             frame_block_count: 32,
             max_target_lag_block_count: 16384,
+            // 0.5 s at 262,144 writes/s. The node's memory budget may allow less.
+            max_learner_lag_block_count: 1 << 17,
             scan_entry_count: 2048,
             copy_version_count: 64,
             // 512 KiB/s covers a full 500 GB volume in 11 days.
@@ -142,6 +151,7 @@ pub struct ShardController {
     jobs: JobTable,
     copy_budget: CopyBudget,
     target_throttle: TargetThrottle,
+    slow_replicas: SlowReplicas,
     /// They outlive their links, so that an interrupted check continues.
     target_checks: BTreeMap<DiskId, TargetCheck>,
     /// See [`crate::exchange::PeerStatus::rebuild_cursors`]. An entry lasts until its replica joins.
@@ -188,6 +198,7 @@ impl ShardController {
             jobs: JobTable::default(),
             copy_budget,
             target_throttle: TargetThrottle::default(),
+            slow_replicas: SlowReplicas::default(),
             target_checks: BTreeMap::new(),
             rebuild_cursors: BTreeMap::new(),
             unreleased_cut: None,
@@ -246,9 +257,10 @@ impl ShardController {
     }
 
     pub fn handle_response(&mut self, now: Instant, link: LinkId, frame: Frame<Response>) {
-        let Some(index) = self.replicas.find_by_link(link) else { return };
-        self.has_input = true;
-        let is_open = self.replicas.peers[index].get_open_link().is_some();
+        let Some(index) = self.replicas.find_by_connection(link) else { return };
+        let Some(state) = &mut self.replicas.peers[index].link else { return };
+        (self.has_input, state.latency.last_response_at) = (true, now);
+        let (link, is_open) = (state.id, state.is_open);
         let result = match frame.message {
             Response::Refused(refusal) => Err(Failure::Refused(refusal)),
             _ if frame.epoch != self.replicas.outbox.fence.epoch => Err(Failure::InvalidResponse),
@@ -277,7 +289,7 @@ impl ShardController {
     }
 
     pub fn handle_link_closed(&mut self, now: Instant, link: LinkId) {
-        if let Some(index) = self.replicas.find_by_link(link) {
+        if let Some(index) = self.replicas.find_by_connection(link) {
             self.fail_link(now, index, Failure::Disconnected);
         }
     }
@@ -286,7 +298,9 @@ impl ShardController {
         self.has_input = true;
         self.reads.hedge_late_reads(now, &mut self.replicas);
         self.jobs.handle_timeout(now);
+        let delay = self.check_timer.get_delay(now);
         if let Some(elapsed) = self.check_timer.poll_check(now) {
+            self.slow_replicas.record_check(now, &mut self.replicas, elapsed, delay);
             self.retain_changes(|queued| now < queued.requester.deadline);
             self.replicas.outbox.drop_expired(now);
             self.reads.drop_expired(now);
@@ -341,8 +355,11 @@ impl ShardController {
             self.commit_mutations(confirmed);
             let previous_sequence = self.log.last_sequence();
             self.finish_reads(now, confirmed);
-            self.throttle_writes(now);
-            if !self.target_throttle.is_paused() {
+            record_lags(now, &mut self.replicas.peers);
+            self.drop_failed_learners(now);
+            let has_pending_writes = self.log.entry_count() > 0;
+            self.slow_replicas.comparison.advance(now, &mut self.replicas, has_pending_writes);
+            if self.throttle_writes(now) && !self.slow_replicas.comparison.is_draining() {
                 self.admit_changes(now);
             }
             if self.log.last_sequence() > previous_sequence && self.flush_predictor.record_batch() {

@@ -44,6 +44,8 @@ pub(super) struct Outbox {
     pub fence: Fence,
     pub actions: VecDeque<ShardAction>,
     pub policy: ClientPolicy,
+    /// The new name and the driver's name of each renamed link.
+    pub renamed_links: Vec<(LinkId, LinkId)>,
     /// The writes and flushes that have finished on too few members.
     withheld: Vec<(Requester, RequestKind)>,
     has_enough_members: bool,
@@ -52,6 +54,8 @@ pub(super) struct Outbox {
 impl Outbox {
     pub fn send_request(&mut self, link: LinkId, message: Request) {
         let frame = Frame::new(self.fence.epoch, message);
+        let renamed = self.renamed_links.iter().find(|(id, _)| *id == link);
+        let link = renamed.map_or(link, |(_, connection)| *connection);
         self.actions.push_back(ShardAction::Send { link, frame });
     }
 

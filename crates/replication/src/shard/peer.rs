@@ -9,19 +9,23 @@ use pipevol_protocol::{
 };
 
 use super::confirmation::LinkRounds;
+use super::excess_latency::ExcessLatency;
 use super::failure_detector::{FailureDetector, WaitKind, Waits};
+use super::learner::Learner;
 use super::read_window::ReadWindow;
 use crate::copy_budget::Resource;
 use crate::exchange::{AttemptId, Failure, LinkId};
 use crate::timing::{DEAD_TIMEOUT, MIN_REDIAL_INTERVAL, SLOW_TIMEOUT};
 
-/// A replica passes through these roles in order.
+/// A replica passes through these roles in order. Only one that has been slow is a learner, also after being a member.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Role {
     /// Opened, and sent no mutations.
     Candidate,
     /// Receives mutations during its rebuild, and counts for nothing.
     Target,
+    /// Has a prefix of the mutations, receives the others, and counts for nothing. See [`super::learner`].
+    Learner,
     /// Required for acknowledgements and reads, and not yet flushed.
     Promoting,
     /// Its join may have been committed, so only the volume controller can drop it.
@@ -36,6 +40,8 @@ pub(super) struct Peer {
     pub attempt: AttemptId,
     pub role: Role,
     pub link: Option<LinkState>,
+    /// Present in [`Role::Learner`].
+    pub learner: Option<Learner>,
     /// The state that a candidate opened with.
     pub opened_state: Option<ShardState>,
     /// The last sequence that was sent on any closed link.
@@ -74,7 +80,10 @@ pub(super) struct Suspicion {
 
 /// The state of one connection.
 pub(super) struct LinkState {
+    /// Names it within the shard. See [`super::replica_set::ReplicaSet::rename_link`].
     pub id: LinkId,
+    /// The driver's name for it.
+    pub connection: LinkId,
     pub dialed_at: Instant,
     pub is_open: bool,
     /// See [`pipevol_protocol::Response::Stopping`].
@@ -95,6 +104,7 @@ pub(super) struct LinkState {
     pub congested_progress_at: Option<Instant>,
     /// As of the last check.
     pub waits: Waits,
+    pub latency: ExcessLatency,
     /// The sequence and the send time of the write, and of the sync, that is being timed.
     pub timed_write: Option<(Sequence, Instant)>,
     pub timed_sync: Option<(Sequence, Instant)>,
@@ -126,6 +136,7 @@ impl LinkState {
     pub fn new(id: LinkId, now: Instant) -> Self {
         Self {
             id,
+            connection: id,
             dialed_at: now,
             is_open: false,
             is_stopping: false,
@@ -139,6 +150,7 @@ impl LinkState {
             sync_progress_at: now,
             congested_progress_at: None,
             waits: Waits::default(),
+            latency: ExcessLatency::new(now),
             timed_write: None,
             timed_sync: None,
             rounds: LinkRounds::default(),
@@ -181,6 +193,7 @@ impl Peer {
             attempt,
             role: Role::Candidate,
             link: None,
+            learner: None,
             opened_state: None,
             sent: Sequence(0),
             held: Sequence(0),
@@ -261,9 +274,11 @@ impl Peer {
         self.damage_count = progress.damage_count;
         if let Some((_, sent_at)) = link.timed_write.take_if(|(last, _)| *last <= self.held) {
             self.latencies.write.record_sample(now - sent_at);
+            link.latency.record_write(now - sent_at);
         }
         if let Some((_, sent_at)) = link.timed_sync.take_if(|(last, _)| *last <= self.durable) {
             self.latencies.sync.record_sample(now - sent_at);
+            link.latency.latencies.sync = now - sent_at;
         }
         while let Some((_, count)) = link.unheld_frames.pop_front_if(|(last, _)| *last <= self.held)
         {

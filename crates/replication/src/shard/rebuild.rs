@@ -13,14 +13,16 @@ use pipevol_protocol::{
 use super::broadcast::Broadcast;
 use super::chunk::{CheckPlanner, Planner};
 use super::jobs::Purpose;
-use super::peer::{Peer, Role};
+use super::learner::Learner;
+use super::peer::Role;
+use super::slow_replicas::is_dispensable;
 use super::traversal::Traversal;
 use super::{Phase, ShardController};
 use crate::exchange::{LinkId, Report};
 use crate::lineage::{
     build_diverged_lineage, build_seed_lineage, find_exact_prefix, get_rank, plan_rebuild,
 };
-use crate::timing::ACTIVE_CHECK_INTERVAL;
+use crate::timing::{ACTIVE_CHECK_INTERVAL, SLOW_TIMEOUT};
 
 /// The sample has as many versions as this many index scans: 16 MiB by default.
 const SAMPLE_SCAN_COUNT: u64 = 2;
@@ -79,16 +81,33 @@ impl ShardController {
         }
     }
 
-    /// Updates [`super::target_lag::TargetThrottle`]. A target without progress delays no write.
-    pub(super) fn throttle_writes(&mut self, now: Instant) {
+    /// Updates [`super::target_lag::TargetThrottle`], and returns whether writes may be admitted. A target without
+    /// progress delays no write.
+    pub(super) fn throttle_writes(&mut self, now: Instant) -> bool {
         let max_block_count = self.log.data_block_count()
             + self.limits.max_target_lag_block_count.div_ceil(THROTTLED_LAG_DIVISOR);
-        let targets = self.replicas.peers.iter().filter(|peer| peer.role == Role::Target);
-        let has_lag = targets.filter_map(Peer::get_open_link).any(|link| {
-            link.unheld_block_count > max_block_count
-                && now < link.write_progress_at + ACTIVE_CHECK_INTERVAL
-        });
+        let (mut has_lag, mut is_blocked) = (false, false);
+        for peer in self.replicas.peers.iter().filter(|peer| !peer.is_required()) {
+            has_lag |= peer.learner.as_ref().is_some_and(Learner::needs_pacing);
+            let Some(link) = peer.get_open_link().filter(|_| peer.role == Role::Target) else {
+                continue;
+            };
+            let stall = now - link.write_progress_at;
+            if self.replicas.outbox.policy.accepted_slow_replicas.contains(&peer.disk) {
+                // Nothing can replace it, so the client runs at its rate.
+                let max_wait = link.min_round_trip.unwrap_or_default() + ACTIVE_CHECK_INTERVAL;
+                let is_behind =
+                    link.timed_write.is_some_and(|(_, sent_at)| sent_at + max_wait < now);
+                is_blocked |= is_behind && stall < SLOW_TIMEOUT;
+            } else if link.unheld_block_count > max_block_count
+                && (!self.slow_replicas.get_history(peer.disk).is_outpaced
+                    || !is_dispensable(&self.replicas, peer))
+            {
+                has_lag |= stall < ACTIVE_CHECK_INTERVAL;
+            }
+        }
         self.target_throttle.update_state(now, has_lag, self.log.entry_count() > 0);
+        !is_blocked && !self.target_throttle.is_paused()
     }
 
     pub(super) fn start_copy(&mut self, now: Instant, index: usize, target_state: &ShardState) {

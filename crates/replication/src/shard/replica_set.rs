@@ -61,13 +61,24 @@ pub(super) struct ReplicaSet {
     /// Counters that outlive a peer's eviction.
     pub statistics: BTreeMap<DiskId, ReplicaStatistics>,
     pub outbox: Outbox,
+    /// When a member was last sent a request that changes its blocks outside the sequence.
+    pub member_repaired_at: Option<Instant>,
     last_link: LinkId,
 }
 
 impl ReplicaSet {
     pub fn new(key: ShardKey) -> Self {
         let (rounds, peers, queries, statistics, outbox, last_link) = Default::default();
-        Self { key, rounds, peers, queries, statistics, outbox, last_link }
+        Self {
+            key,
+            rounds,
+            peers,
+            queries,
+            statistics,
+            outbox,
+            member_repaired_at: None,
+            last_link,
+        }
     }
 
     pub fn find_by_disk(&self, disk: DiskId) -> Option<usize> {
@@ -76,6 +87,12 @@ impl ReplicaSet {
 
     pub fn find_by_link(&self, id: LinkId) -> Option<usize> {
         self.peers.iter().position(|peer| peer.link.as_ref().is_some_and(|link| link.id == id))
+    }
+
+    /// `connection` is the driver's name for a link.
+    pub fn find_by_connection(&self, connection: LinkId) -> Option<usize> {
+        let mut links = self.peers.iter().map(|peer| peer.link.as_ref());
+        links.position(|link| link.is_some_and(|link| link.connection == connection))
     }
 
     pub fn get_link_mut(&mut self, id: LinkId) -> Option<&mut LinkState> {
@@ -196,8 +213,22 @@ impl ReplicaSet {
         if let Some(link) = self.peers[index].link.take() {
             self.peers[index].sent = self.peers[index].sent.max(link.sent);
             self.queries.retain(|_, query| query.link != link.id);
-            self.outbox.actions.push_back(ShardAction::Close { link: link.id });
+            self.outbox.renamed_links.retain(|(id, _)| *id != link.id);
+            self.outbox.actions.push_back(ShardAction::Close { link: link.connection });
         }
+    }
+
+    /// Keeps the connection of a peer, while every read and job sees its link close.
+    ///
+    /// The old id may be the driver's name, so nothing must be sent to it. `send_query` ensures that.
+    pub fn rename_link(&mut self, index: usize) {
+        let link = self.peers[index].link.as_mut().expect("the peer has a link");
+        self.queries.retain(|_, query| query.link != link.id);
+        self.outbox.renamed_links.retain(|(id, _)| *id != link.id);
+        self.last_link = self.last_link.successor();
+        (link.id, link.read_window, link.pending_probe_at) =
+            (self.last_link, Default::default(), None);
+        self.outbox.renamed_links.push((link.id, link.connection));
     }
 
     /// Sends each replica the mutations that it has not been sent, in frames of about
@@ -234,11 +265,13 @@ impl ReplicaSet {
     }
 
     /// Asks each required replica to sync through `through`, which it must have been sent, and to confirm
-    /// the latest flush.
+    /// the latest flush. A learner syncs too, so that it is measured as a member would be.
     pub fn request_syncs(&mut self, now: Instant, through: Sequence) {
-        for peer in self.peers.iter_mut().filter(|peer| peer.is_required()) {
+        for peer in self.peers.iter_mut().filter(|peer| peer.role >= Role::Learner) {
             let Some(link) = peer.link.as_mut().filter(|link| link.is_open) else { continue };
-            if let Some(flush) = self.rounds.find_new_flush(&link.rounds, peer.confirmed_round) {
+            if peer.role != Role::Learner
+                && let Some(flush) = self.rounds.find_new_flush(&link.rounds, peer.confirmed_round)
+            {
                 // The flush may be from an epoch that had a longer log.
                 let flushed = flush.through.min(through);
                 // Without a sync, a ping takes as few messages, and the failure detector times it.
@@ -274,11 +307,14 @@ impl ReplicaSet {
         owner: QueryOwner,
         build_request: impl FnOnce(Tag) -> StoreRequest,
     ) -> QueryKey {
-        if self.find_by_link(link).is_none() {
-            return QueryKey::null();
-        }
+        let Some(index) = self.find_by_link(link) else { return QueryKey::null() };
         self.queries.insert_with_key(|key| {
             let request = build_request(Tag(key.data().as_ffi()));
+            if matches!(request, StoreRequest::Repair { .. } | StoreRequest::SetLostRange { .. })
+                && self.peers[index].is_required()
+            {
+                self.member_repaired_at = Some(now);
+            }
             let expected_at = match request {
                 StoreRequest::Clone { .. } | StoreRequest::CloneHead { .. } => {
                     Some(now + CLONE_TIMEOUT)

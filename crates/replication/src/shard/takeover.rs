@@ -18,7 +18,7 @@ impl ShardController {
         self.phase = Phase::Suspended;
 
         self.remove_peers(|_| true);
-        (self.jobs, self.target_throttle) = Default::default();
+        (self.jobs, self.target_throttle, self.slow_replicas.comparison) = Default::default();
         self.requeue_merges(0..BLOCK_LIMIT);
         self.reads.requeue_all();
         (self.unreleased_cut, self.unsynced_cut, self.commanded_sync) = (None, None, None);

@@ -58,9 +58,13 @@ impl ShardController {
         self.log.data_block_count() + self.merging_change_count as u64
     }
 
-    /// The most blocks that the send queue of a rebuild's target may hold. No commit waits for them.
+    /// The most blocks that the send queue of a rebuild's target or a learner may hold. No commit waits for them.
     pub(super) fn count_target_lag_blocks(&self) -> u64 {
-        let targets = self.replicas.peers.iter().filter(|peer| peer.role == Role::Target);
+        let targets = self
+            .replicas
+            .peers
+            .iter()
+            .filter(|peer| matches!(peer.role, Role::Target | Role::Learner));
         targets.filter_map(|peer| Some(peer.link.as_ref()?.unheld_block_count)).max().unwrap_or(0)
     }
 

@@ -13,6 +13,7 @@ use crate::timing::compute_retry_delay;
 
 /// A replica is unreachable once this many connections have failed.
 const MIN_UNREACHABLE_FAILURE_COUNT: u32 = 4;
+pub(super) const MAX_FLAP_COUNT: u32 = 7;
 const INSPECTION_RETRY_DELAY: Duration = Duration::from_secs(5);
 /// A store can be damaged only for a while, as by read errors in its journal or until its files are put back.
 const DAMAGED_STORE_RETRY_DELAY: Duration = Duration::from_secs(10);
@@ -22,6 +23,8 @@ const DAMAGED_STORE_RETRY_DELAY: Duration = Duration::from_secs(10);
 pub(super) enum Stage {
     Opening,
     Opened,
+    /// It was evicted as slow, and keeps its links. This replaces the two stages before it, and the next.
+    Learning,
     Rebuilding,
     Rebuilt,
     Promoting,
@@ -69,7 +72,7 @@ pub(super) struct ReplicaTracker {
     /// See [`AttemptStep::Late`]. It holds for the rest of a takeover's epoch.
     pub is_late: bool,
     pub retry_at: Option<Instant>,
-    /// Evictions that followed soon after a join.
+    /// Evictions that followed soon after a join, and attempts that could not keep up with the writes.
     pub flap_count: u32,
     /// A commit that the replica knew of and the membership did not. Its data may be the only copy
     /// of another history, so it is not rebuilt.
@@ -125,11 +128,18 @@ impl VolumeContext {
         if self.get_attempt(disk).is_some() || !self.check_deadline(now, retry_at) {
             return;
         }
+        let attempt = self.start_attempt(now, disk, Stage::Opening);
+        for shard in self.get_striping().iter_shards() {
+            self.open_store(replica, shard, attempt, discards_damaged(shard));
+        }
+    }
+
+    pub fn start_attempt(&mut self, now: Instant, disk: DiskId, stage: Stage) -> AttemptId {
         self.last_attempt = self.last_attempt.successor();
-        let attempt = self.last_attempt;
+        let id = self.last_attempt;
         self.get_tracker(disk).attempt = Some(Attempt {
-            id: attempt,
-            stage: Stage::Opening,
+            id,
+            stage,
             stage_started_at: now,
             report_count: 0,
             is_reopening: false,
@@ -137,9 +147,7 @@ impl VolumeContext {
             inspections: BTreeMap::new(),
             has_failed_inspection: false,
         });
-        for shard in self.get_striping().iter_shards() {
-            self.open_store(replica, shard, attempt, discards_damaged(shard));
-        }
+        id
     }
 
     /// No link remains to a damaged store, so nothing else would show a takeover that it opens again. The
@@ -283,6 +291,8 @@ impl VolumeContext {
         };
         tracker.retry_at = Some(now + interval);
         tracker.failure_count = tracker.failure_count.saturating_add(1);
+        tracker.flap_count +=
+            u32::from(failure == Failure::Slow && tracker.flap_count < MAX_FLAP_COUNT);
         tracker.last_failure = Some(failure.clone());
         self.check_deadline(now, now + interval);
         if was_rebuilding {

@@ -7,14 +7,13 @@ use pipevol_protocol::{
     VolumeState,
 };
 
-use super::attempt::{Attempt, Stage};
+use super::attempt::{Attempt, MAX_FLAP_COUNT, Stage};
 use super::status::describe_full_disk;
 use super::{Phase, VolumeController};
 use crate::exchange::{Command, Failure};
 
 /// Each such period in the healthy set cancels one flap.
 const FLAP_DECAY_PERIOD: Duration = Duration::from_secs(15);
-const MAX_FLAP_COUNT: u32 = 7;
 const MIN_DISCARD_GAIN_BYTES: u64 = 16 << 10;
 const SCRUB_CURSOR_INTERVAL: Duration = Duration::from_secs(600);
 const WATERMARK_INTERVAL: Duration = Duration::from_secs(30);
@@ -238,7 +237,14 @@ impl VolumeController {
             );
             self.context.emit_event(VolumeEventKind::ReplicaJoined, message);
         }
-        self.context.broadcast_command(Command::SetMembers(healthy_set));
+        let mut removed = previous.healthy_set.iter().filter(|disk| !healthy_set.contains(disk));
+        let slow_member = removed.find(|disk| {
+            eviction_count > previous.eviction_count
+                && self.context.get_tracker(**disk).last_failure == Some(Failure::Slow)
+        });
+        let learner =
+            slow_member.map(|&disk| (disk, self.context.start_attempt(now, disk, Stage::Learning)));
+        self.context.broadcast_command(Command::SetMembers { members: healthy_set, learner });
     }
 
     fn record_removal(&mut self, now: Instant, disk: DiskId, is_eviction: bool) {
@@ -250,16 +256,18 @@ impl VolumeController {
         let tracker = self.context.get_tracker(disk);
         let healthy_time = tracker.joined_at.map_or(Duration::MAX, |joined_at| now - joined_at);
         let decay_count = healthy_time.div_duration_f32(FLAP_DECAY_PERIOD) as u32;
-        // After the second eviction as slow, the rebuild delay must be long enough to detect short pauses.
-        let added_count = if tracker.last_failure == Some(Failure::Slow) { 2 } else { 1 };
+        // A slow member has a probation instead.
+        let added_count = u32::from(tracker.last_failure != Some(Failure::Slow));
         tracker.flap_count =
             (tracker.flap_count.saturating_sub(decay_count) + added_count).min(MAX_FLAP_COUNT);
         tracker.failure_count = 0;
         let failure = tracker.last_failure.get_or_insert(Failure::Disconnected);
 
-        let message = format!(
-            "the replica on {node} was evicted because {failure}; it will be rebuilt or replaced"
-        );
+        let outlook = match failure {
+            Failure::Slow => "it joins again once it is prompt, or is replaced",
+            _ => "it will be rebuilt or replaced",
+        };
+        let message = format!("the replica on {node} was evicted because {failure}; {outlook}");
         self.context.emit_event(VolumeEventKind::ReplicaEvicted, message);
     }
 

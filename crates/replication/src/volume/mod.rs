@@ -392,6 +392,9 @@ impl VolumeController {
             writer_export: membership.writer.map(|writer| writer.export),
             min_member_count: spec.min_replica_count.into(),
             copies: spec.get_copy_counter(),
+            accepted_slow_replicas: (spec.replicas.iter())
+                .filter_map(|replica| replica.accepts_slowness.then_some(replica.disk))
+                .collect(),
         };
         if (membership, &spec.description)
             != (&self.record_copy.membership, &self.record_copy.description)

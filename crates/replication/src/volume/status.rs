@@ -236,6 +236,9 @@ impl VolumeController {
             _ if self.has_lost_writes(replica.disk) => {
                 format!("the replica on {node} is not overwritten")
             }
+            (Some(Stage::Learning), _) => {
+                format!("{node} is too slow, and joins again once it is prompt")
+            }
             (Some(stage), _) if stage >= Stage::Rebuilding => format!("{node} is rebuilding"),
             _ if self
                 .context
@@ -360,15 +363,18 @@ impl VolumeController {
         }
     }
 
+    /// A replica that could not keep up as a learner or a target is not measured between its attempts.
     fn find_slowness(&self, disk: DiskId, state: ReplicaState) -> Option<Slowness> {
-        let failure = match state {
-            ReplicaState::Stale => self.context.trackers.get(&disk)?.last_failure.as_ref(),
-            ReplicaState::Healthy | ReplicaState::Rebuilding => self.find_failure(disk),
-        };
-        let has_stalled_disk = self.iter_peer_statuses(disk).any(|(_, peer)| peer.has_stalled_disk);
-        (failure == Some(&Failure::Slow)).then_some(Slowness {
-            cause: if has_stalled_disk { SlownessCause::Disk } else { SlownessCause::Link },
-            excess_latency_us: crate::timing::SLOW_TIMEOUT.as_micros() as u64,
-        })
+        let measured = self.iter_peer_statuses(disk).filter_map(|(_, peer)| peer.slowness);
+        let tracker = self.context.trackers.get(&disk).filter(|_| state == ReplicaState::Stale);
+        let has_failed = tracker.is_some_and(|tracker| {
+            tracker.last_failure == Some(Failure::Slow) && tracker.failure_count > 0
+        });
+        measured.max_by_key(|slowness| slowness.excess_latency_us).or(has_failed.then_some(
+            Slowness {
+                cause: SlownessCause::Link,
+                excess_latency_us: crate::timing::SLOW_TIMEOUT.as_micros() as u64,
+            },
+        ))
     }
 }

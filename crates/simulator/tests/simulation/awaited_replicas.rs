@@ -8,7 +8,7 @@ use crate::support::*;
 /// Evicts replica 2, and recovers the metadata while only the manager reaches that replica.
 fn recover_without_evicted_replica(
     is_killed: bool,
-    starts_rebuild: bool,
+    starts_return: bool,
 ) -> CheckResult<(Simulation, Vec<u8>)> {
     let mut simulation = start_used_volume(ClusterConfig::default())?;
     if is_killed {
@@ -21,7 +21,12 @@ fn recover_without_evicted_replica(
     simulation.wait_for_members(&REPLICAS[..2])?;
     simulation.run_for(SECOND)?;
     let backup = back_up_metadata(&simulation);
-    if starts_rebuild {
+    if starts_return && !is_killed {
+        // The learner is promoted, and its join has an unknown outcome.
+        simulation.cluster.kill_node(NodeId::Manager)?;
+        simulation.cluster.remove_cuts(&[(REPLICAS[2], CONTROLLER)]);
+        simulation.run_for(3 * SECOND)?;
+    } else if starts_return {
         simulation.cluster.start_node(REPLICAS[2]);
         simulation.wait_for_event(VolumeEventKind::RebuildStarted)?;
         simulation.cluster.kill_node(NodeId::Manager)?;
@@ -51,7 +56,10 @@ fn recovered_volume_serves_without_a_replica_that_has_not_returned_since_its_evi
 
 #[test]
 fn recovered_volume_waits_for_an_evicted_replica_that_may_have_joined_again() -> CheckResult {
-    let (mut simulation, _) = recover_without_evicted_replica(true, true)?;
-    simulation.assert_unavailable()?;
-    simulation.check_recovery()
+    for is_killed in [true, false] {
+        let (mut simulation, _) = recover_without_evicted_replica(is_killed, true)?;
+        simulation.assert_unavailable()?;
+        simulation.check_recovery()?;
+    }
+    Ok(())
 }

@@ -39,6 +39,7 @@ mod retained_writes;
 mod salvaged_exports;
 mod seeds;
 mod slow_disks;
+mod slow_members;
 mod snapshot_groups;
 mod store;
 mod support;

@@ -94,16 +94,17 @@ fn run_short_pauses(request: Request, pause: Duration, period: Duration) -> Chec
 }
 
 #[test]
-fn member_is_evicted_if_it_spends_most_of_its_time_in_short_pauses() -> CheckResult {
+fn member_is_evicted_for_pauses_of_250_ms_and_not_for_pauses_of_50_ms() -> CheckResult {
     for request in [build_read(0), build_write(0)] {
         assert_eq!(run_short_pauses(request, 250 * MILLISECOND, 260 * MILLISECOND)?, 1);
-        assert_eq!(run_short_pauses(request, 250 * MILLISECOND, SECOND)?, 0);
+        assert_eq!(run_short_pauses(request, 250 * MILLISECOND, SECOND)?, 1);
+        assert_eq!(run_short_pauses(request, 50 * MILLISECOND, SECOND)?, 0);
     }
     Ok(())
 }
 
 #[test]
-fn killed_member_costs_50_ms_and_paused_member_600_ms() -> CheckResult {
+fn killed_member_costs_50_ms_and_paused_member_100_ms() -> CheckResult {
     for request in [build_read(0), build_write(0), Request::Flush] {
         for (is_killed, idle_ms) in [(true, 0), (false, 0), (false, 130), (false, 3000)] {
             let mut simulation = start_used_volume(ClusterConfig::default())?;
@@ -114,7 +115,7 @@ fn killed_member_costs_50_ms_and_paused_member_600_ms() -> CheckResult {
             }
             simulation.execute_request(request)?.expect("the request succeeds");
             let (latency, limit_ms) =
-                (get_last_latency(&simulation), if is_killed { 50 } else { 600 });
+                (get_last_latency(&simulation), if is_killed { 50 } else { 100 });
             assert!(latency <= limit_ms * MILLISECOND, "{request:?} took {latency:?}");
         }
     }

@@ -149,8 +149,8 @@ fn store_that_does_not_open_is_erased_for_a_lost_block_of_its_shard_only_after_a
 fn takeover_copies_the_latest_writes_of_a_member_whose_other_store_does_not_open() -> CheckResult {
     let (mut simulation, members) = start_two_shards(2)?;
     let damaged = simulation.read_block(0)?;
-    // Without a manager, the paused member is not evicted.
-    simulation.cluster.pause_node(NodeId::Manager);
+    // Without a manager, the paused member is not evicted. A paused manager would get that commit later.
+    simulation.cluster.kill_node(NodeId::Manager)?;
     simulation.cluster.pause_node(members[0]);
     let offset = SECOND_SHARD_BLOCK * BLOCK_BYTES;
     simulation.submit_request(Request::Write { offset, length: BLOCK_BYTES, is_durable: true });

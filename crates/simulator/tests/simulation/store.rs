@@ -349,7 +349,8 @@ fn deletion_of_an_unfinished_clone_does_not_fail_its_source() -> CheckResult {
     simulation.execute_command(AdminRequest::Node(REPLICAS[0], NodeAction::Cordon))?;
     simulation.start_admin_request(AdminRequest::for_clone(VOLUME, "base", clone));
     simulation.start_admin_request(AdminRequest::Volume(clone, VolumeAction::Update(update)));
-    let (result, path_counts) = record_events(None, || simulation.run_with_load(30 * SECOND));
+    // As a learner, the slow replica executes the load beside its clone.
+    let (result, path_counts) = record_events(None, || simulation.run_with_load(60 * SECOND));
     result?;
     assert!(path_counts.contains_key("manager ordered the deletion of a replica"));
     assert!(!path_counts.contains_key("store failed"));

@@ -1,0 +1,345 @@
+//! What a slow member costs a client, and how three copies return.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use pipevol_api::ManagerPolicy;
+use pipevol_checker::Request;
+use pipevol_protocol::{Operation, SlownessCause, VolumeEventKind};
+use pipevol_replication::{STRIPE_BYTES, ShardLimits};
+
+use crate::rebuild::damage_block;
+use crate::support::*;
+
+const SLOW_NODE: NodeId = REPLICAS[0];
+const NORMAL_LATENCY: Duration = Duration::from_millis(2);
+
+/// The latencies of one period, in ascending order.
+struct Latencies {
+    writes: Vec<Duration>,
+    flushes: Vec<Duration>,
+}
+
+impl Latencies {
+    fn get_write_p99(&self) -> Duration {
+        self.writes[self.writes.len() * 99 / 100]
+    }
+
+    fn get_longest(&self) -> Duration {
+        *self.writes.last().max(self.flushes.last()).expect("a request has completed")
+    }
+}
+
+fn start_volume(config: ClusterConfig) -> CheckResult<Simulation> {
+    let config = ClusterConfig { inspection_probability: 0.002, ..config };
+    let mut simulation = start_empty_volume(config, VolumeConfig::default())?;
+    run_load(&mut simulation, SECOND)?;
+    Ok(simulation)
+}
+
+/// Submits 500 writes and 50 flushes per second, over two stripes.
+fn run_load(simulation: &mut Simulation, duration: Duration) -> CheckResult<Latencies> {
+    let first_index = simulation.cluster.list_completions().len();
+    for _ in 0..duration.as_millis() / 2 {
+        let index = simulation.cluster.get_time().as_millis() as u64 / 2;
+        simulation.submit_request(build_write(index * 67 % (2 * STRIPE_BYTES / BLOCK_BYTES)));
+        if index.is_multiple_of(10) {
+            simulation.submit_request(Request::Flush);
+        }
+        simulation.run_for(2 * MILLISECOND)?;
+    }
+    let [writes, flushes] = [false, true].map(|is_flush| {
+        let completions = simulation.cluster.list_completions()[first_index..].iter();
+        let selected =
+            completions.filter(|completion| (completion.request == Request::Flush) == is_flush);
+        let mut latencies = Vec::from_iter(selected.map(|completion| completion.latency));
+        latencies.sort();
+        latencies
+    });
+    Ok(Latencies { writes, flushes })
+}
+
+fn assert_members(simulation: &Simulation, expected: &[NodeId]) {
+    assert_eq!(simulation.cluster.list_member_nodes(VOLUME), expected);
+}
+
+fn count_rebuilds(simulation: &Simulation) -> usize {
+    simulation.cluster.count_events(VolumeEventKind::RebuildStarted)
+}
+
+fn set_delay(simulation: &mut Simulation, constant_delay: Duration) {
+    let faults = NetworkFaults { constant_delay, ..Default::default() };
+    simulation.cluster.set_network_faults(SLOW_NODE, faults);
+}
+
+/// Returns the latencies from the start of the pause until 1 s after its end.
+fn run_pause(simulation: &mut Simulation, duration: Duration) -> CheckResult<Duration> {
+    simulation.cluster.pause_node(SLOW_NODE);
+    let during = run_load(simulation, duration)?;
+    simulation.cluster.start_node(SLOW_NODE);
+    let after = run_load(simulation, SECOND)?;
+    Ok(during.writes.into_iter().chain(during.flushes).fold(after.get_longest(), Duration::max))
+}
+
+#[test]
+fn paused_member_costs_100_ms_and_joins_again_without_a_rebuild() -> CheckResult {
+    for (seed, pause_ms) in [(0, 150), (1, 1000), (2, 3000)] {
+        let mut simulation = start_volume(ClusterConfig { seed, ..Default::default() })?;
+        let longest = run_pause(&mut simulation, pause_ms * MILLISECOND)?;
+        assert!(longest <= 100 * MILLISECOND, "a request took {longest:?}");
+        assert_members(&simulation, &REPLICAS);
+        assert_eq!((simulation.get_eviction_count(), count_rebuilds(&simulation)), (1, 0));
+        simulation.check_recovery()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn member_that_is_cut_off_in_one_direction_costs_100_ms() -> CheckResult {
+    for cut in [(CONTROLLER, SLOW_NODE), (SLOW_NODE, CONTROLLER)] {
+        let mut simulation = start_volume(ClusterConfig::default())?;
+        simulation.cluster.cut_one_way(cut.0, cut.1);
+        let longest = run_load(&mut simulation, 2 * SECOND)?.get_longest();
+        assert!(longest <= 100 * MILLISECOND, "a request took {longest:?}");
+        simulation.cluster.remove_cuts(&[cut]);
+        run_load(&mut simulation, 2 * SECOND)?;
+        assert_members(&simulation, &REPLICAS);
+        assert_eq!(count_rebuilds(&simulation), 0);
+    }
+    Ok(())
+}
+
+#[test]
+fn degraded_link_delays_writes_for_under_3_seconds() -> CheckResult {
+    let healthy = NetworkFaults::default();
+    let cases = [
+        NetworkFaults { constant_delay: 10 * MILLISECOND, ..healthy },
+        NetworkFaults { loss_probability: 0.03, ..healthy },
+        NetworkFaults { block_interval: 3 * MILLISECOND, ..healthy },
+    ];
+    for faults in cases {
+        let mut simulation = start_volume(ClusterConfig::default())?;
+        simulation.cluster.set_network_faults(SLOW_NODE, faults);
+        run_load(&mut simulation, 3 * SECOND)?;
+        let p99 = run_load(&mut simulation, 6 * SECOND)?.get_write_p99();
+        assert!(p99 < NORMAL_LATENCY, "the p99 is {p99:?} with {faults:?}");
+        assert_members(&simulation, &REPLICAS[1..]);
+        let slowness = simulation.get_replica_status(SLOW_NODE).slowness;
+        assert_eq!(slowness.map(|slowness| slowness.cause), Some(SlownessCause::Link));
+        simulation.cluster.set_network_faults(SLOW_NODE, healthy);
+        simulation.wait_until(40 * SECOND, "three copies", |simulation| {
+            simulation.cluster.list_member_nodes(VOLUME) == REPLICAS
+        })?;
+        assert_eq!(count_rebuilds(&simulation), 0, "{faults:?}");
+        simulation.check_recovery()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn overloaded_disk_costs_flushes_1200_ms() -> CheckResult {
+    let config = ClusterConfig { added_staging_chunk_count: 400, ..Default::default() };
+    let mut simulation = start_volume(config)?;
+    let faults = DiskFaults { stalls_syncs: true, ..Default::default() };
+    simulation.cluster.set_disk_faults(SLOW_NODE, faults);
+    let latencies = run_load(&mut simulation, 3 * SECOND)?;
+    let longest = latencies.get_longest();
+    assert!((SECOND..1200 * MILLISECOND).contains(&longest), "a flush took {longest:?}");
+    assert_members(&simulation, &REPLICAS[1..]);
+    let slowness = simulation.get_replica_status(SLOW_NODE).slowness;
+    assert_eq!(slowness.map(|slowness| slowness.cause), Some(SlownessCause::Disk));
+    simulation.cluster.set_disk_faults(SLOW_NODE, DiskFaults::default());
+    run_load(&mut simulation, 3 * SECOND)?;
+    assert_members(&simulation, &REPLICAS);
+    assert_eq!(count_rebuilds(&simulation), 0);
+    simulation.check_recovery()
+}
+
+#[test]
+fn stall_of_50_ms_each_second_evicts_nobody() -> CheckResult {
+    let healthy = DiskFaults::default();
+    let stalls = [
+        Some(DiskFaults { stalls_syncs: true, ..healthy }),
+        Some(DiskFaults { stalls_all_requests: true, ..healthy }),
+        None,
+    ];
+    for (stall, has_staging_rings) in stalls.into_iter().zip([true, false, true]) {
+        let mut simulation =
+            start_volume(ClusterConfig { has_staging_rings, ..Default::default() })?;
+        for _ in 0..8 {
+            match stall {
+                Some(faults) => simulation.cluster.set_disk_faults(SLOW_NODE, faults),
+                None => simulation.cluster.pause_node(SLOW_NODE),
+            }
+            run_load(&mut simulation, 50 * MILLISECOND)?;
+            simulation.cluster.set_disk_faults(SLOW_NODE, healthy);
+            simulation.cluster.start_node(SLOW_NODE);
+            run_load(&mut simulation, 956 * MILLISECOND)?;
+        }
+        assert_eq!(simulation.get_eviction_count(), 0, "{stall:?}");
+        assert_eq!(simulation.get_replica_status(SLOW_NODE).slowness, None);
+    }
+    Ok(())
+}
+
+#[test]
+fn second_slow_member_stays_until_the_learner_has_joined() -> CheckResult {
+    let mut simulation = start_volume(ClusterConfig::default())?;
+    simulation.cluster.pause_node(SLOW_NODE);
+    run_load(&mut simulation, 200 * MILLISECOND)?;
+    simulation.cluster.pause_node(REPLICAS[1]);
+    run_load(&mut simulation, SECOND)?;
+    assert_members(&simulation, &REPLICAS[1..]);
+    simulation.cluster.start_node(SLOW_NODE);
+    for _ in 0..200 {
+        run_load(&mut simulation, 10 * MILLISECOND)?;
+        assert!(simulation.cluster.list_member_nodes(VOLUME).len() >= 2);
+    }
+    assert_members(&simulation, &[SLOW_NODE, REPLICAS[2]]);
+    simulation.check_recovery()
+}
+
+#[test]
+fn slow_learner_joins_at_once_when_a_member_dies() -> CheckResult {
+    let mut simulation = start_volume(ClusterConfig::default())?;
+    set_delay(&mut simulation, 10 * MILLISECOND);
+    run_load(&mut simulation, 2 * SECOND)?;
+    assert_members(&simulation, &REPLICAS[1..]);
+    simulation.cluster.kill_node(REPLICAS[1])?;
+    run_load(&mut simulation, 300 * MILLISECOND)?;
+    assert_members(&simulation, &[SLOW_NODE, REPLICAS[2]]);
+    assert_eq!(count_rebuilds(&simulation), 0);
+    simulation.check_recovery()
+}
+
+#[test]
+fn learner_that_stays_slow_is_replaced_or_else_joins() -> CheckResult {
+    let delay = NetworkFaults { constant_delay: 10 * MILLISECOND, ..Default::default() };
+    let throttle = NetworkFaults { block_interval: 2200 * MICROSECOND, ..Default::default() };
+    for (replica_node_count, faults) in [(4, delay), (3, delay), (3, throttle)] {
+        let manager_policy = ManagerPolicy { replacement_grace_ms: 3000, ..Default::default() };
+        let shard_limits = ShardLimits { max_learner_lag_block_count: 64, ..Default::default() };
+        let config = ClusterConfig {
+            replica_node_count,
+            manager_policy,
+            shard_limits,
+            ..Default::default()
+        };
+        let mut simulation = start_volume(config)?;
+        let slow_node = simulation.cluster.list_member_nodes(VOLUME)[0];
+        simulation.cluster.set_network_faults(slow_node, faults);
+        run_load(&mut simulation, 3 * SECOND)?;
+        while simulation.cluster.list_member_nodes(VOLUME).len() < 3 {
+            assert!(simulation.cluster.get_time() < 30 * SECOND, "two copies with {faults:?}");
+            run_load(&mut simulation, SECOND)?;
+        }
+        run_load(&mut simulation, 3 * SECOND)?;
+        let members = simulation.cluster.list_member_nodes(VOLUME);
+        let outcome =
+            (members.len(), members.contains(&slow_node), simulation.get_eviction_count());
+        assert_eq!(outcome, (3, replica_node_count == 3, 1), "{faults:?}");
+        simulation.check_recovery()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn learner_that_exceeds_its_lag_is_rebuilt() -> CheckResult {
+    let shard_limits = ShardLimits { max_learner_lag_block_count: 64, ..Default::default() };
+    let mut simulation = start_volume(ClusterConfig { shard_limits, ..Default::default() })?;
+    assert_reaches_path("learner exceeds its lag", || {
+        run_pause(&mut simulation, SECOND).map(drop)
+    })?;
+    run_load(&mut simulation, SECOND)?;
+    assert_members(&simulation, &REPLICAS);
+    assert_eq!(count_rebuilds(&simulation), 1);
+    simulation.check_recovery()
+}
+
+#[test]
+fn learner_that_misses_a_repair_is_rebuilt() -> CheckResult {
+    let mut simulation = start_empty_volume(build_in_place_config(0), VolumeConfig::default())?;
+    let block = write_durable_block(&mut simulation)?;
+    simulation.cluster.pause_node(SLOW_NODE);
+    simulation.execute_request(build_write(1))?.expect("the write succeeds");
+    damage_block(&mut simulation, REPLICAS[1], &block);
+    assert_reaches_path("learner has missed a repair", || {
+        assert!(simulation.read_block(0)? == block);
+        simulation.wait_for_event(VolumeEventKind::CorruptionRepaired)
+    })?;
+    simulation.cluster.start_node(SLOW_NODE);
+    simulation.wait_for_members(&REPLICAS)?;
+    assert_eq!(count_rebuilds(&simulation), 1);
+    simulation.check_recovery()
+}
+
+#[test]
+fn rare_short_pause_is_tolerated_after_the_first() -> CheckResult {
+    let mut simulation = start_volume(ClusterConfig::default())?;
+    for (idle_time, pause_ms, eviction_count) in
+        [(0, 150, 1), (20, 150, 1), (0, 150, 2), (20, 600, 3)]
+    {
+        simulation.run_for(idle_time * SECOND)?;
+        run_pause(&mut simulation, pause_ms * MILLISECOND)?;
+        assert_eq!(simulation.get_eviction_count(), eviction_count);
+    }
+    Ok(())
+}
+
+/// Keeps 256 writes in flight.
+fn run_saturating_writes(simulation: &mut Simulation, duration: Duration) -> CheckResult {
+    let (client, data) = (simulation.get_client(), Bytes::from(vec![1; BLOCK_BYTES as usize]));
+    for step in 0..duration.as_millis() as u64 {
+        for index in simulation.cluster.count_outstanding_requests() as u64..256 {
+            let offset = (step * 256 + index) * 67 * BLOCK_BYTES % (2 * STRIPE_BYTES);
+            let write = Operation::Write { offset, data: data.clone(), is_durable: false };
+            simulation.cluster.submit_unchecked_operation(&client, write);
+        }
+        simulation.run_for(MILLISECOND)?;
+    }
+    Ok(())
+}
+
+/// Each link carries one block in its time of `block_intervals_us`.
+fn start_saturated_volume(block_intervals_us: [u32; 3]) -> CheckResult<Simulation> {
+    let mut simulation = start_empty_volume(ClusterConfig::default(), VolumeConfig::default())?;
+    simulation.run_for(3 * SECOND)?;
+    for (node, interval_us) in REPLICAS.into_iter().zip(block_intervals_us) {
+        let faults =
+            NetworkFaults { block_interval: interval_us * MICROSECOND, ..Default::default() };
+        simulation.cluster.set_network_faults(node, faults);
+    }
+    run_saturating_writes(&mut simulation, 3 * SECOND)?;
+    Ok(simulation)
+}
+
+#[test]
+fn saturating_writes_evict_a_far_slower_link_but_no_slightly_slower_one() -> CheckResult {
+    assert_reaches_path("late pings wait behind the shard's own writes", || {
+        assert_eq!(start_saturated_volume([250, 200, 200])?.get_eviction_count(), 0);
+        Ok(())
+    })?;
+    assert_members(&start_saturated_volume([1000, 100, 100])?, &REPLICAS[1..]);
+    Ok(())
+}
+
+#[test]
+fn learner_catches_up_beside_a_client_that_saturates_equal_links() -> CheckResult {
+    let mut simulation = start_saturated_volume([200; 3])?;
+    simulation.cluster.pause_node(SLOW_NODE);
+    run_saturating_writes(&mut simulation, 500 * MILLISECOND)?;
+    simulation.cluster.start_node(SLOW_NODE);
+    // The virtual link has carried the writes meanwhile, as a socket buffer without a limit would.
+    let faults = NetworkFaults { block_interval: 400 * MICROSECOND, ..Default::default() };
+    simulation.cluster.set_network_faults(SLOW_NODE, faults);
+    run_saturating_writes(&mut simulation, 400 * MILLISECOND)?;
+    let faults = NetworkFaults { block_interval: 200 * MICROSECOND, ..Default::default() };
+    simulation.cluster.set_network_faults(SLOW_NODE, faults);
+    assert_members(&simulation, &REPLICAS[1..]);
+    assert_reaches_path("writes slow down so that a learner catches up", || {
+        run_saturating_writes(&mut simulation, 5 * SECOND)
+    })?;
+    assert_members(&simulation, &REPLICAS);
+    assert_eq!((simulation.get_eviction_count(), count_rebuilds(&simulation)), (1, 0));
+    Ok(())
+}
