@@ -35,6 +35,9 @@ wait for a frame which a closed connection has lost, and that a channel joins on
 Of seeds 0 to 999, 607 had a frame that arrived before its predecessor, 215 a full window, 503 a link that a channel's loss closed, and 248 a
 `JoinChannel` for a link that had been closed or replaced.
 
+The checker first took any gap for a violation, and about one seed in 2,500 had one: a replica used a channel and crashed, and the controller saw the end of that
+channel before its `ChannelJoined`. The link then fails at the gap, as it must. The checker now requires that the missing frame was sent on such a channel.
+
 A wrong guess: that the prefix rule alone would find all three deliberate bugs. Numbers make a link that survives a lost channel *safe*: it waits at
 the gap until a timeout closes it. A channel that joins a newer link of the same owner is closed again before it carries a request. Both
 only cost time, so each has its own rule in the checker.

@@ -45,10 +45,22 @@ impl LinkChecker {
         }
     }
 
-    /// Only a closed connection may fail a link of correct peers. Returns whether that is a channel.
-    pub fn check_failure(&self, error: ChannelError) -> CheckResult<bool> {
+    /// Only a closed connection may fail a link of correct peers. Returns whether that is a channel. The receiver has
+    /// seen the end of `unjoined_routes` before their `ChannelJoined`, so it finds their lost frames as a gap.
+    pub fn check_failure(
+        &self,
+        link: Route,
+        error: ChannelError,
+        unjoined_routes: &[Route],
+    ) -> CheckResult<bool> {
+        let next_route = self.0.get(&link).and_then(VecDeque::front).map(|(route, _)| route);
         match error {
             ChannelError::Closed(connection) => Ok(connection != ConnectionId::FIRST),
+            ChannelError::Gap(_)
+                if next_route.is_some_and(|route| unjoined_routes.contains(route)) =>
+            {
+                Ok(true)
+            }
             error => report_violation(error.to_string()),
         }
     }

@@ -58,6 +58,8 @@ pub(super) struct LinkEnd<S, R> {
     sockets: BTreeMap<ConnectionId, Socket<R>>,
     /// The routes from the peer whose connections had joined, and have been read to their end.
     ended_routes: Vec<Route>,
+    /// Those that ended before they had joined.
+    unjoined_routes: Vec<Route>,
 }
 
 impl<S: SentMessage + Clone, R: ReceivedMessage + Clone> LinkEnd<S, R>
@@ -66,7 +68,13 @@ where
 {
     pub fn new(context: &Context, route: Route) -> Self {
         let channels = ChannelSet::with_window_bytes(context.config.channels.window_bytes);
-        let mut end = Self { route, channels, sockets: BTreeMap::new(), ended_routes: Vec::new() };
+        let mut end = Self {
+            route,
+            channels,
+            sockets: BTreeMap::new(),
+            ended_routes: Vec::new(),
+            unjoined_routes: Vec::new(),
+        };
         end.add_socket(ConnectionId::FIRST, route, true);
         end
     }
@@ -118,7 +126,11 @@ where
                     return Ok(Some(LinkInput::Frame(frame)));
                 }
                 Some(ChannelEvent::Failed(error)) => {
-                    let is_channel = context.checkers.links.check_failure(error)?;
+                    let is_channel = context.checkers.links.check_failure(
+                        incoming_route,
+                        error,
+                        &self.unjoined_routes,
+                    )?;
                     if is_channel {
                         tracing::debug!("loss of a channel closes its link");
                     }
@@ -172,7 +184,9 @@ where
                 tracing::debug!("frame arrived before its predecessor");
             }
         } else {
-            self.ended_routes.extend(socket.is_joined.then_some(socket.route.to_reverse()));
+            let routes =
+                if socket.is_joined { &mut self.ended_routes } else { &mut self.unjoined_routes };
+            routes.push(socket.route.to_reverse());
             self.sockets.remove(&id);
             self.channels.handle_connection_closed(id);
         }
