@@ -208,16 +208,19 @@ impl ExcessLatency {
         }
         let exceeds =
             |excess, limit: Duration, latency| excess >= limit.max(PEER_LATENCY_FACTOR * latency);
+        // The latency of the others' last write is current only while they have completed one that it has not.
+        let peer_latency =
+            reference.ping.max(write_start.map_or(Duration::ZERO, |_| reference.write));
         // A replica that only waits for its disk answers this ping.
         self.is_silent = pending_ping >= AWAITED_THRESHOLD
-            && exceeds(silence, SILENCE_TIMEOUT, reference.peak.max(reference.ping));
+            && exceeds(silence, SILENCE_TIMEOUT, reference.peak.max(peer_latency));
         // Until its first answer, the length of a link is unknown.
         let is_tolerated = input.tolerates_short_silence || input.min_round_trip.is_none();
         let symptoms = [
             (Symptom::Silence, self.is_silent && (!is_tolerated || silence >= SLOW_TIMEOUT)),
             (
                 Symptom::LatePing,
-                exceeds(measure(self.ping_awaited_since), SLOW_TIMEOUT, reference.ping),
+                exceeds(measure(self.ping_awaited_since), SLOW_TIMEOUT, peer_latency),
             ),
             (Symptom::WriteStall, exceeds(write_stall, SLOW_TIMEOUT, reference.write)),
             (Symptom::SlowLink, self.has_slow_link),
