@@ -71,3 +71,4 @@ Another model, which wrote none of them, read 9217852 and each later commit that
 | e837393f counts nine lost mutations instead of two | Right: the router now cuts that write into eight. |
 | 4222f5a0 no longer expects a controller's restart to ask, or to disconnect | Stricter. |
 | e468351d counts the base volume in three tests, and deletes the expected failure of a clone's size | As strict. The test of rebalancing now requires one stored copy of the base for eight moved clones. A base inherits its source's allowances, as any clone does. |
+| 53ddd8b4 counts a client that may migrate as remote | Stricter: it must survive its first host. |

@@ -299,7 +299,7 @@ class FaultCluster(TemporaryCluster):
         if self.topology.uses_proxies:
             definition = tomllib.loads((self.directory / "cluster.toml").read_text())
             ports = {item["name"]: int(item["address"].split(":")[1]) for item in definition["nodes"]}
-            servers = self.managers + self.replicas
+            servers = self.nodes
             addresses = {name: self.network.add_proxy(name, ports[name]) for name in servers}
             settings |= {f"{name}.node.advertise_address": addresses[name] for name in servers}
             scheme = "https" if self.topology.uses_tls else "http"

@@ -11,6 +11,7 @@ LOG_TEXTS = {
     "handover": "step=Stop",
     "cancelled handover": "handover is cancelled",
     "defragmentation": "store defragments blocks",
+    "synced move of a migration": "stopped for the move to another node",
     "eviction": "was evicted because",
     "eviction of a stopping node": "evicted because its node is stopping",
 }

@@ -65,6 +65,13 @@ class RecordedVolume:
         self.attached_uris.add(uri)
         self._attach_arguments = arguments
 
+    def start_migration(self, node):
+        """Returns the URI of the second export. Workloads do not use it yet."""
+        uri = self.run_command("attach", "--node", node, "--migrate")
+        self.attached_uris.add(uri)
+        self._attach_arguments = "--node", node
+        return uri
+
     def has_local_client(self):
         """Returns whether a reboot of the controller's host also ends the export's client."""
         is_unix = self.uris[-1].startswith("nbd+unix")
