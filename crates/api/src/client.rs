@@ -214,6 +214,15 @@ impl Client {
         self.send_empty(Method::POST, &format_node_path(node, "/cordon")?).await
     }
 
+    /// Returns once the node can serve none of its former exports. They may still be starting elsewhere.
+    pub async fn evacuate_node(
+        &self,
+        node: &str,
+        request: &crate::EvacuateRequest,
+    ) -> Result<(), ApiError> {
+        self.send_json(Method::POST, &format_node_path(node, "/evacuate")?, request).await
+    }
+
     /// Replaces any earlier maintenance period of the node.
     pub async fn start_maintenance(
         &self,

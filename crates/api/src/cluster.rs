@@ -166,6 +166,13 @@ pub struct MaintenanceRequest {
     pub duration_ms: u64,
 }
 
+#[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct EvacuateRequest {
+    /// The controller node that gets every export. By default, each goes to the least loaded one.
+    pub to: Option<String>,
+}
+
 /// The default injects no fault.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]

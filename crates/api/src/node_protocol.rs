@@ -102,6 +102,9 @@ pub struct NodeReport {
     pub store_limit: Option<StoreLimit>,
     /// Replica nodes only. One entry for each replica whose stores have been read.
     pub stores: Vec<Evidence>,
+    /// Replica nodes only. The replicas in `stores` to which no controller has recently sent anything.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub unlinked_replicas: BTreeSet<(DiskId, VolumeId)>,
     /// Replica nodes only. `stores` lacks some replicas that existed when the process started.
     pub is_inspecting_stores: bool,
     /// Controller nodes only.

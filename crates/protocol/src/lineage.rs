@@ -18,6 +18,8 @@ pub struct StoreSummary {
     pub record_copy: EncodedRecordCopy,
     /// The store has lost flushed records, which may have included a later `record_copy`.
     pub is_rolled_back: bool,
+    /// A controller has recently sent the store a request or a ping.
+    pub has_live_link: bool,
 }
 
 /// Describes which mutations a store's contents derive from.

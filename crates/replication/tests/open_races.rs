@@ -193,7 +193,8 @@ fn inspection_reports_an_absent_an_intact_and_a_damaged_store() {
     assert_eq!(inspect_store(CLONE, &mut disk), Ok(StoreSummary::default()));
     let record_copy = EncodedRecordCopy::new(&RecordCopy::default());
     source.send_request(Request::Store(StoreRequest::SetRecordCopy(record_copy.clone())));
-    let expected = Ok(StoreSummary { fence_epoch: Epoch(1), record_copy, is_rolled_back: false });
+    let expected =
+        Ok(StoreSummary { fence_epoch: Epoch(1), record_copy, ..StoreSummary::default() });
     // The copy is first in the log, and then in the manifest.
     disk.execute_request(source.key.shard, source.disk_requests[0].clone()).unwrap();
     assert_eq!(inspect_store(SOURCE, &mut disk), expected);

@@ -110,5 +110,5 @@ async fn read_summary(directory: Directory<'_>, key: ShardKey) -> Result<StoreSu
         }
     }
     let is_rolled_back = superblock.is_rolled_back || reader.position < reader.durable_marker;
-    Ok(StoreSummary { fence_epoch: fence.epoch, record_copy, is_rolled_back })
+    Ok(StoreSummary { fence_epoch: fence.epoch, record_copy, is_rolled_back, has_live_link: false })
 }

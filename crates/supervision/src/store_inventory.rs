@@ -10,6 +10,7 @@ use pipevol_protocol::{DiskId, Epoch, RecordCopy, ShardIndex, ShardKey, StoreSum
 struct Replica {
     uninspected_shards: BTreeSet<ShardIndex>,
     rolled_back_shards: BTreeSet<ShardIndex>,
+    linked_shards: BTreeSet<ShardIndex>,
     /// The fence and the record copy of each store that has opened.
     summaries: BTreeMap<ShardIndex, (Epoch, Option<Arc<RecordCopy>>)>,
 }
@@ -42,7 +43,11 @@ impl StoreInventory {
     /// `summary` is absent if the store did not open.
     pub fn handle_summary(&mut self, disk: DiskId, key: ShardKey, summary: Option<StoreSummary>) {
         let replica = self.replicas.entry((disk, key.volume)).or_default();
-        if let Some(StoreSummary { fence_epoch, record_copy, is_rolled_back }) = summary {
+        match summary.as_ref().is_some_and(|summary| summary.has_live_link) {
+            true => replica.linked_shards.insert(key.shard),
+            false => replica.linked_shards.remove(&key.shard),
+        };
+        if let Some(StoreSummary { fence_epoch, record_copy, is_rolled_back, .. }) = summary {
             match is_rolled_back {
                 true => replica.rolled_back_shards.insert(key.shard),
                 false => replica.rolled_back_shards.remove(&key.shard),
@@ -64,6 +69,8 @@ impl StoreInventory {
     pub fn fill_report(&self, report: &mut NodeReport) -> bool {
         let inspected =
             self.replicas.iter().filter(|(_, replica)| replica.uninspected_shards.is_empty());
+        let unlinked = inspected.clone().filter(|(_, replica)| replica.linked_shards.is_empty());
+        report.unlinked_replicas = unlinked.map(|(key, _)| *key).collect();
         report.stores = Vec::from_iter(inspected.map(|(&(disk, volume), replica)| {
             let copies = replica.summaries.values().filter_map(|(_, copy)| copy.clone());
             let copy = copies.max_by_key(|copy| (copy.get_version(), !copy.is_removal_notice));

@@ -20,6 +20,7 @@ fn build_assignment(version: u64) -> VolumeAssignment {
         replaced_export: None,
         migrated_export: None,
         has_local_client: false,
+        is_repair_owner: false,
         description: VolumeDescription { version, json: version.to_string(), ..Default::default() },
         replicas: Vec::new(),
         intent: None,

@@ -37,7 +37,9 @@ pub fn get_assignments(
             spec: build_spec(cluster, record, snapshot_groups.find_step(record)),
             membership: record.membership.clone(),
             limits: record.limits,
-            exports: record.exports.iter().map(|export| export.spec.clone()).collect(),
+            exports: (record.exports.iter().filter(|_| record.export_node.is_none()))
+                .map(|export| export.spec.clone())
+                .collect(),
             queries: queries.list_queries(&identity.name, record.id),
             migration: record.get_source_role(),
             base_snapshots: record.list_base_snapshots(),
@@ -114,6 +116,7 @@ fn build_spec(
         min_replica_count: record.min_replica_count,
         head_export: head_export.map(|export| export.spec.id),
         replaced_export: head_export.map_or(record.removed_export, |export| export.replaced_export),
+        is_repair_owner: record.export_node.is_some(),
         has_local_client: head_export.is_some_and(|export| export.spec.has_local_client()),
         migrated_export: record.migration.as_ref().map(|migration| migration.source_export),
         description: cluster.volumes[&record.id]

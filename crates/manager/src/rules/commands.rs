@@ -111,6 +111,7 @@ pub enum NodeAction {
     Uncordon,
     StartMaintenance(MaintenanceRequest),
     Restart,
+    Evacuate(pipevol_api::EvacuateRequest),
     Drain,
     Remove,
     ConfirmHost,

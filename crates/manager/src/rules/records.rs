@@ -244,6 +244,9 @@ pub(super) struct VolumeRecord {
     #[serde(default, skip_serializing_if = "Labels::is_empty")]
     pub labels: Labels,
     pub controller: String,
+    /// Present while `controller` owns the volume only for its repair. `exports` are then on this node.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub export_node: Option<String>,
     /// The controller nodes that may still serve an export that this record has taken from them.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub unfenced_nodes: BTreeSet<String>,
@@ -452,6 +455,10 @@ impl VolumeRecord {
         self.membership.healthy_set.contains(&disk)
     }
 
+    pub fn get_export_node(&self) -> &String {
+        self.export_node.as_ref().unwrap_or(&self.controller)
+    }
+
     /// Whether a node other than `controller` may still serve an export.
     pub fn has_unfenced_predecessor(&self) -> bool {
         self.unfenced_nodes.iter().any(|name| *name != self.controller)
@@ -569,6 +576,7 @@ pub(super) fn decode_records(records: &Records) -> Result<Vec<Record>, DecodeErr
             Record::Disk(disk) => disk_ids.insert(disk.id) && node_names.contains(&disk.node),
             Record::Volume(volume) => {
                 node_names.contains(&volume.controller)
+                    && node_names.contains(volume.get_export_node())
                     && volume.iter_disks().all(|disk| disk_ids.contains(&disk))
                     && volume.membership.healthy_set.iter().all(|disk| volume.is_placed(*disk))
             }

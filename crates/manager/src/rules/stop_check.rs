@@ -32,7 +32,7 @@ pub fn check_stop(cluster: &Cluster, names: &BTreeSet<&str>) -> Result<StopCheck
         let name = || volume.record.name.clone();
         let reason = find_obstacle(cluster, volume, &disks, keeps_manager);
         check.obstacles.extend(reason.map(|reason| StopObstacle { volume: name(), reason }));
-        if names.contains(&*volume.record.controller) && !volume.record.exports.is_empty() {
+        if names.contains(&**volume.record.get_export_node()) && !volume.record.exports.is_empty() {
             check.interrupted_volumes.push(name());
             let has_tls = volume.record.exports.iter().any(|export| export.spec.requires_tls);
             check.tls_volumes.extend(has_tls.then(name));

@@ -237,6 +237,9 @@ fn add_node_routes(router: &mut DocumentedRouter) {
         &route("POST", "/restart"),
         |names, _| names.with_node_action(NodeAction::Restart),
     );
+    router.add_command::<_, ()>("evacuateNode", &route("POST", "/evacuate"), |names, request| {
+        names.with_node_action(NodeAction::Evacuate(request))
+    });
     router.add_command::<NoInput, ()>("removeNode", &route("DELETE", ""), |names, _| {
         names.with_node_action(NodeAction::Remove)
     });

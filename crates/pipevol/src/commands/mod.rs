@@ -7,6 +7,7 @@ mod context;
 mod daemon;
 mod disk;
 mod drain;
+mod evacuate;
 mod events;
 mod fault;
 mod image;

@@ -81,6 +81,12 @@ Example, around a reboot:
         #[arg(long)]
         no_wait: bool,
     },
+    /// Move every export off a controller node, running or not; its clients are disconnected
+    #[command(after_help = "\
+Examples:
+  pipevol node evacuate controller-1
+  pipevol node evacuate controller-1 --to controller-2 --yes")]
+    Evacuate(super::evacuate::Arguments),
     /// Declare a node and its replicas lost, and revoke its credential
     #[command(after_help = "\
 Examples:
@@ -148,6 +154,7 @@ pub async fn run(command: AdminCommand, client: &Client, context: &Context) -> R
             wait_for_drain(&node, &format!("pipevol node uncordon {node}"), get_progress, context)
                 .await
         }
+        AdminCommand::Evacuate(arguments) => super::evacuate::run(arguments, client, context).await,
         AdminCommand::Remove { node, confirmation } => {
             let effect = match client.get_node(&node).await {
                 Ok(NodeInfo { role, volume_count, .. }) => format!(

@@ -30,6 +30,7 @@ mod integrity;
 mod journal;
 mod listeners;
 mod local_cluster;
+mod lost_controllers;
 mod managers;
 mod migration;
 mod monitoring;

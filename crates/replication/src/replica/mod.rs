@@ -2,6 +2,7 @@
 
 mod continuity;
 mod inspector;
+mod link_monitor;
 mod load_reporter;
 mod opening;
 mod pending_flushes;
@@ -22,6 +23,7 @@ use pipevol_store::{IndexCache, MaintenanceBudget, SpaceBudget, Store, StoreEven
 use self::continuity::ContinuityTracker;
 pub use self::continuity::Witness;
 use self::inspector::Inspector;
+use self::link_monitor::LinkMonitor;
 pub use self::load_reporter::LoadMeters;
 use self::load_reporter::LoadReporter;
 use self::pending_flushes::PendingFlushes;
@@ -101,6 +103,7 @@ pub struct ReplicaShard {
     store: Option<Store>,
     is_recovered: bool,
     inspector: Inspector,
+    link_monitor: LinkMonitor,
     load_reporter: LoadReporter,
     inspection_retry_at: Option<Instant>,
     /// A failed store is opened again only once these have completed.
@@ -133,6 +136,7 @@ impl ReplicaShard {
             store: None,
             is_recovered: false,
             inspector: Inspector::default(),
+            link_monitor: LinkMonitor::default(),
             load_reporter: LoadReporter::default(),
             inspection_retry_at: None,
             disk_request_count: 0,
@@ -167,6 +171,9 @@ impl ReplicaShard {
             }
             (request, Some(session)) if session.link == link => {
                 if session.is_open && session.fence.epoch == epoch {
+                    if self.link_monitor.record_frame(now) {
+                        self.publish_summary();
+                    }
                     let cause = "block data does not match its checksum";
                     let request = request.ok_or_else(|| Refusal::InvalidRequest(cause.to_owned()));
                     request.and_then(|request| self.execute_request(now, link, request, copies))
@@ -261,7 +268,9 @@ impl ReplicaShard {
     }
 
     pub fn handle_timeout(&mut self, now: Instant) {
-        if self.inspection_retry_at.take_if(|time| *time <= now).is_some() {
+        if self.link_monitor.handle_timeout(now)
+            | self.inspection_retry_at.take_if(|time| *time <= now).is_some()
+        {
             self.inspect_store(now);
         }
         if let Some(store) = &mut self.store {
@@ -275,6 +284,7 @@ impl ReplicaShard {
             .and_then(Store::poll_timeout)
             .into_iter()
             .chain(self.inspection_retry_at)
+            .chain(self.link_monitor.poll_timeout())
             .chain(self.departure_deadline)
             .min()
     }
@@ -500,6 +510,7 @@ impl ReplicaShard {
             fence_epoch: self.accepted_fence.epoch,
             record_copy: self.get_store().get_record_copy(),
             is_rolled_back: self.get_store().is_rolled_back(),
+            has_live_link: self.link_monitor.is_alive(),
         };
         self.actions.push_back(ReplicaAction::PublishSummary(Ok(summary)));
     }

@@ -175,6 +175,10 @@ impl VolumeController {
         {
             self.relinquish_volume();
         }
+        // Only the takeover of a new owner judges the writer.
+        if spec.is_repair_owner != self.context.spec.is_repair_owner {
+            self.finish_stop();
+        }
         self.context.committer.set_spec_version(spec.description.version);
         self.context.spec = spec;
         self.advance(now);
@@ -493,7 +497,8 @@ impl VolumeController {
     ) {
         let is_synced = report_count == self.context.spec.shard_count;
         if is_synced {
-            self.context.host.synced_epoch = Some(self.context.committer.membership.epoch);
+            let epoch = self.context.committer.membership.epoch;
+            self.context.host.synced_epoch = (!self.context.spec.is_repair_owner).then_some(epoch);
         }
         if is_synced && !is_handover {
             self.commit_clean_stop(now);

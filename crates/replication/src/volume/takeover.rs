@@ -507,7 +507,8 @@ impl Takeover {
         let recorded_intent =
             context.shard_statuses.iter().map(|status| status.completed_intent).min();
         let writer = context.get_expected_writer();
-        let may_have_lost_writes = !self.has_served()
+        let judges_writer = !self.has_served() && !context.spec.is_repair_owner;
+        let may_have_lost_writes = judges_writer
             && context.committer.membership.may_lack_writes
             && context.may_have_unsynced_client();
         // A salvage has already failed the export.
@@ -516,7 +517,7 @@ impl Takeover {
         let min_export = self.fails_exports.then(|| context.get_failing_min_export());
         context.committer.propose(now, |membership| {
             membership.watermarks = watermarks;
-            if !self.has_served() {
+            if judges_writer {
                 (membership.writer, membership.may_lack_writes) = (writer, false);
             }
             membership.awaited_replicas.clear();

@@ -5,6 +5,9 @@
 //! them, since confirmed members look complete to every later takeover. The owner that kept the
 //! writes clears the flag once it has restored them. Any other owner fails the head's exports
 //! until the next detach. The manager refuses each of these commits from an old specification.
+//!
+//! A [repair owner](pipevol_protocol::VolumeSpec::is_repair_owner) commits the flag too. It knows nothing of
+//! the client, so it changes neither the flag nor the writer afterwards.
 
 use std::sync::Arc;
 use std::time::Instant;
@@ -91,6 +94,9 @@ impl VolumeController {
 
     /// Records that every member has synced every write, for a successor on another node.
     pub(super) fn commit_clean_stop(&mut self, now: Instant) {
+        if self.context.spec.is_repair_owner {
+            return;
+        }
         let membership = &self.context.committer.membership;
         let writer =
             membership.writer.map(|writer| Writer { state: WriterState::Synced, ..writer });
@@ -103,6 +109,9 @@ impl VolumeController {
 
     /// Commits a new export, and the end of a restoration.
     pub(super) fn update_writer(&mut self, now: Instant) {
+        if self.context.spec.is_repair_owner {
+            return;
+        }
         let VolumeContext { committer, shard_statuses, .. } = &self.context;
         let recorded = (committer.membership.writer, committer.membership.may_lack_writes);
         let expected = (

@@ -43,6 +43,8 @@ pub(crate) enum FaultKind {
     /// Every replica node gets an old image, and the controllers may crash.
     ClusterRollback,
     ControllerCrash,
+    /// A controller node and a replica node are absent until another controller may repair their volumes.
+    LostServer,
     /// The controller crashes when its latest mutations have reached only one replica.
     PartialReplication,
     /// A replica and the controllers lose power, and the takeover reaches only that replica.
@@ -69,6 +71,7 @@ impl FaultKind {
         Self::ControllerCrash, Self::PartialReplication, Self::TakeoverAfterPowerLoss,
         Self::ManagerOutage, Self::UnreliableCommits, Self::ForcedTakeover,
         Self::AbandonedConnection, Self::ExtraConnection, Self::StalledRequests, Self::ClockRate,
+        Self::LostServer,
         Self::Freeze, Self::StaggeredPowerLoss, Self::ClusterRollback, Self::IndexDamage,
         Self::ClusterDamage, Self::RestoredMetadata, Self::UnmarkedMetadata, Self::EmptyMetadata,
         Self::ForkedHistory, Self::ClusterFullDisks, Self::PowerLossAfterEviction,

@@ -25,6 +25,9 @@ use crate::simulation::Simulation;
 
 /// Long enough for a takeover that evicts an unreached member.
 const TAKEOVER_DURATION: Duration = Duration::from_secs(3);
+/// Long enough for the replicas to report that no link is alive, and for a repair owner's takeover.
+const LOST_SERVER_DURATION: Duration = Duration::from_secs(12);
+
 #[derive(Debug)]
 pub(crate) struct FaultConfig {
     pub kinds: Vec<FaultKind>,
@@ -207,6 +210,21 @@ impl FaultInjector {
                 cluster.swap_addresses(replica, other)?;
                 vec![Repair::StartNode(replica), Repair::StartNode(other)]
             }
+            FaultKind::LostServer => {
+                let controller = self.random.choose_value(&cluster.list_controller_nodes());
+                let kinds = [
+                    FaultKind::Crash,
+                    FaultKind::PowerLoss,
+                    FaultKind::Pause,
+                    FaultKind::Isolation,
+                ];
+                let mut repairs = Vec::new();
+                for node in [controller, replica] {
+                    let kind = self.random.choose_value(&kinds);
+                    repairs.extend(self.inject_node_fault(cluster, kind, node)?);
+                }
+                repairs
+            }
             FaultKind::ControllerCrash => {
                 let controller = cluster
                     .iter_clients()
@@ -265,7 +283,11 @@ impl FaultInjector {
         };
         let outlasts_takeover = kind == FaultKind::TakeoverAfterPowerLoss
             || (kind == FaultKind::ForcedTakeover && self.random.random());
-        let min_duration = if outlasts_takeover { TAKEOVER_DURATION } else { Duration::ZERO };
+        let min_duration = match kind {
+            FaultKind::LostServer => LOST_SERVER_DURATION,
+            _ if outlasts_takeover => TAKEOVER_DURATION,
+            _ => Duration::ZERO,
+        };
         for repair in repairs {
             self.schedule_repair(simulation.cluster.get_time() + min_duration, repair);
         }

@@ -34,6 +34,7 @@ mod read_load;
 mod rebuild;
 mod rebuild_progress;
 mod removed_nodes;
+mod repair_owner;
 mod replication;
 mod retained_writes;
 mod salvaged_exports;

@@ -41,7 +41,8 @@ pub fn measure_drain(cluster: &Cluster, node: &Node, disks: &BTreeSet<DiskId>) -
         (recovering.first().map(|id| recovery::explain_recovery_obstacle(cluster, *id)))
             .or_else(|| find_controller_refusal_reason(cluster, node))
             .or_else(|| placed.iter().find_map(|id| find_move_obstacle(cluster, *id)));
-    let volume_count = (&(&placed | &recovering) | &node.volumes).len();
+    let volume_count = (&(&placed | &recovering) | &node.volumes).len()
+        + cluster.volumes.iter_displaced_volumes(&node.record.name).count();
     let store_counts = disks.map(|disk| match node.has_inspected_stores() || !disk.is_usable() {
         true => {
             cluster.tombstones.count_undeleted_stores(disk)
@@ -91,6 +92,11 @@ pub fn execute_node_action(
             (node.record.role != NodeRole::Controller)
                 .then(|| "it is not a controller node".into()),
         ),
+        NodeAction::Evacuate(_) => (
+            "evacuate",
+            (node.record.role != NodeRole::Controller)
+                .then(|| "it is not a controller node; drain a replica node".into()),
+        ),
         NodeAction::Restart => {
             ("restart", (!node.is_up()).then(|| "it is down; start it on its host".into()))
         }
@@ -115,6 +121,7 @@ pub fn execute_node_action(
             start_maintenance(cluster, now, name, request.duration_ms)?
         }
         NodeAction::Restart => order_restart(cluster, now, name)?,
+        NodeAction::Evacuate(request) => volumes::evacuate_node(cluster, now, name, request)?,
         NodeAction::Drain => set_node_mode(cluster, name, NodeMode::Draining),
         NodeAction::Remove => remove_node(cluster, now, name),
         NodeAction::ConfirmHost => confirm_host(cluster, name),
@@ -142,6 +149,9 @@ pub fn get_node_outcome(
         NodeAction::Restart => {
             require_restarted(&cluster.term, cluster.nodes.find_node(name)?)?;
             descriptions::get_node(cluster, name).map(Outcome::Node)
+        }
+        NodeAction::Evacuate(_) => {
+            volumes::require_evacuated(cluster, now, name).map(|()| Outcome::Done)
         }
         NodeAction::Drain => get_drain_progress(cluster, name).map(Outcome::Drain),
         NodeAction::Remove | NodeAction::ConfirmHost => Ok(Outcome::Done),
@@ -236,11 +246,13 @@ fn find_controller_refusal_reason(cluster: &Cluster, node: &Node) -> Option<Stri
 
 fn find_attachment(volumes: &Volumes, recovery: &Recovery, node: &Node) -> Option<String> {
     // A volume in recovery mode cannot be detached. Its recovery ends the exports of a removed node.
-    let ids = node.volumes.iter().filter(|id| node.is_up() || !recovery.is_recovering(**id));
-    let export = ids.flat_map(|id| &volumes[id].record.exports).next()?;
+    let mut ids = volumes.list_attached_volumes(node).into_iter();
+    let id = ids.find(|id| node.is_up() || !recovery.is_recovering(*id))?;
+    let export = &volumes[&id].record.exports[0];
     Some(format!(
-        "{} is attached on the node; detach it, or attach it to another node with --force",
-        export.spec.name
+        "{} is attached on the node; detach it, attach it to another node with --force, or run \
+         `pipevol node evacuate {}`",
+        export.spec.name, node.record.name
     ))
 }
 

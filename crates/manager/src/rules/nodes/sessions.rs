@@ -64,6 +64,8 @@ pub struct Session {
     pub duplicate_owners: BTreeMap<DiskId, String>,
     /// See [`NodeReport::unverified_stores`].
     pub unverified_stores: BTreeMap<DiskId, BTreeSet<VolumeId>>,
+    /// See [`NodeReport::unlinked_replicas`].
+    pub unlinked_replicas: BTreeSet<(DiskId, VolumeId)>,
     unopened_disks: Vec<(PathBuf, String)>,
     pub supports_disk_changes: bool,
     pub disk_additions: Vec<DiskAddition>,
@@ -156,6 +158,7 @@ pub fn handle_registration(
         permitted_disks: BTreeSet::new(),
         duplicate_owners: BTreeMap::new(),
         unverified_stores: BTreeMap::new(),
+        unlinked_replicas: BTreeSet::new(),
         unopened_disks: Vec::new(),
         supports_disk_changes: false,
         disk_additions: Vec::new(),
@@ -231,11 +234,12 @@ pub fn expire_sessions(cluster: &mut Cluster, now: Instant, delay: Duration) {
     for name in expired_nodes {
         mark_node_down(cluster, now, &name, &format!("it sent no heartbeat for {timeout:?}"));
     }
-    for id in abandoned_volumes {
+    for &id in &abandoned_volumes {
         cluster.write_queue.start_group();
         volumes::relocate_detached_volume(cluster, now, id);
     }
     volumes::move_committed_volumes(cluster, now);
+    volumes::assign_repair_owners(cluster, now, abandoned_volumes);
     sweep_hosts(cluster, now);
 }
 
@@ -413,6 +417,7 @@ fn apply_report(
     session.permitted_disks = report.permitted_disks;
     session.duplicate_owners = report.duplicate_owners;
     session.unverified_stores = report.unverified_stores;
+    session.unlinked_replicas = report.unlinked_replicas;
     session.unopened_disks = report.unopened_disks;
     session.supports_disk_changes = report.supports_disk_changes;
     session.failed_disk_additions = report.failed_disk_additions;
@@ -429,6 +434,7 @@ fn apply_report(
             recovery::apply_evidence(cluster, now, name, evidence.collect(), report.markers);
             volumes::apply_volume_reports(cluster, now, name, report.volumes);
             volumes::apply_migration_reports(cluster, now, name, report.migrations);
+            volumes::return_to_export_node(cluster, now, name);
             volumes::confirm_closed_exports(cluster, name);
             confirm_fenced_host(cluster, name);
             cluster.nodes.forget_former_volumes(&cluster.warm_up, &mut cluster.write_queue, name);
@@ -534,6 +540,7 @@ fn validate_heartbeat(heartbeat: &Heartbeat, role: NodeRole) -> Result<(), ApiEr
         evidence.filter(|entry| !fits_role(entry)).count(),
         0,
     )?;
+    require_at_most("unlinked replicas", report.unlinked_replicas.len(), MAX_EVIDENCE_COUNT)?;
     require_at_most("stages", stages.len(), MAX_STAGE_COUNT)?;
     let disk_count =
         disks.len().max(report.permitted_disks.len()).max(report.duplicate_owners.len());

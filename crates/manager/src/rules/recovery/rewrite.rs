@@ -59,7 +59,9 @@ impl Assessment<'_> {
             record.controller = spare_controller?;
             record.remove_exports();
         }
-        if record.exports.iter().any(|export| self.may_be_revoked(export)) {
+        if !self.is_controller_node(record.get_export_node())
+            || record.exports.iter().any(|export| self.may_be_revoked(export))
+        {
             record.remove_exports();
         }
         if let Some(recorded) = self.record {

@@ -150,6 +150,19 @@ fn measure_delays(
     if has_failed && (lacks_space || is_disk_full(&cluster.term, &cluster.disks, disk)) {
         return [SWEEP_INTERVAL + cluster.term.get_replacement_grace(), Duration::ZERO];
     }
+    // The volume has already waited that long for its controller.
+    if has_failed
+        && volume.record.export_node.is_some()
+        && !cluster.get_disk_node(disk).is_up()
+        && cluster
+            .term
+            .get_sweep_time()
+            .saturating_duration_since(cluster.get_disk_node(disk).state_changed_at)
+            + cluster.term.get_node_timeout()
+            >= cluster.term.get_replacement_grace()
+    {
+        return [SWEEP_INTERVAL + cluster.term.get_replacement_grace(), Duration::ZERO];
+    }
     // Another disk would not help a rebuild that waits for its sources, or behind fast rebuilds.
     let is_stalled = (is_admitted
         || rebuild.has_timed_out

@@ -9,10 +9,10 @@ use pipevol_api::{
 use pipevol_protocol::{ExportId, View, VolumeId};
 
 use super::controller_placement::{choose_attach_node, move_controller};
-use super::enforcement::{require_available, track_closing_export};
+use super::enforcement::{require_available, require_export_node, track_closing_export};
 use super::migration::start_migration;
 use super::volume::Volume;
-use super::{notify_controller, update_volume};
+use super::{notify_controller, reconfigure_volume, update_volume};
 use crate::rules::cluster::Cluster;
 use crate::rules::commands::Outcome;
 use crate::rules::records::{ExportRecord, VolumeRecord};
@@ -49,6 +49,7 @@ impl VolumeRecord {
     pub fn remove_exports(&mut self) {
         self.removed_export = self.get_first_export();
         self.exports.clear();
+        self.export_node = None;
     }
 
     /// Stores `spec` under a new id, in place of the export of its view.
@@ -117,7 +118,7 @@ pub(super) fn attach_view(
     }
     record.check_export(view)?;
     let controller = choose_attach_node(&cluster.nodes, &cluster.placement, record, request)?;
-    let is_moving = controller != record.controller;
+    let is_moving = controller != *record.get_export_node();
     let existing = record.find_export(view).map(|export| &export.spec);
     let spec = build_export_spec(record, view, request, is_moving)?;
     // A new export revokes the credentials of the old one, and binds its address at once.
@@ -133,7 +134,7 @@ pub(super) fn attach_view(
             "{} is attached on node {}{difference}; detach it first, or pass --force to \
              disconnect its clients",
             existing.unwrap_or(&record.exports[0].spec).name,
-            record.controller
+            record.get_export_node()
         )));
     }
     if existing.is_none() && record.exports.len() >= MAX_EXPORTS_PER_VOLUME {
@@ -214,6 +215,7 @@ pub(super) fn get_attach_outcome(
         create_error(volume.export_failure.as_deref().unwrap_or("another request detached it"))
     })?;
     volume.record.check_export(view)?;
+    require_export_node(cluster, now, volume)?;
     require_available(cluster, now, volume)?;
     let writer = volume.record.membership.writer.map(|writer| writer.export);
     let is_serving = view != View::Head || writer == Some(export.spec.id);
@@ -242,6 +244,11 @@ pub(super) fn detach_view(cluster: &mut Cluster, id: VolumeId, view: View) {
             record.removed_export.take_if(|_| view == View::Head);
             record.exports.retain(|export| export.spec.view != view)
         });
+        let record = &cluster.volumes[&id].record;
+        if record.exports.is_empty() && record.export_node.is_some() {
+            let now = cluster.term.get_sweep_time();
+            reconfigure_volume(cluster, now, id, |record| record.export_node = None);
+        }
         notify_controller(cluster, id);
         cluster.repair.queue_repair(&cluster.volumes, id);
     }

@@ -63,11 +63,22 @@ pub(super) fn require_enforced(
 ) -> Result<(), ApiError> {
     recovery::require_recovered(cluster, now, volume.record.id, false)?;
     require_closed_exports(cluster, now, volume, None)?;
+    require_export_node(cluster, now, volume)?;
     let node = &cluster.nodes[&volume.record.controller];
     if node.session.is_none() && volume.record.exports.is_empty() {
         return Ok(());
     }
     require_applied(&cluster.term, now, node, volume.assignments_counter)
+}
+
+/// Fails while the volume has a repair owner, because the node of its exports has applied nothing.
+pub(super) fn require_export_node(
+    cluster: &Cluster,
+    now: Instant,
+    volume: &Volume,
+) -> Result<(), ApiError> {
+    let Some(name) = &volume.record.export_node else { return Ok(()) };
+    require_applied(&cluster.term, now, &cluster.nodes[name], u64::MAX)
 }
 
 /// Succeeds if no restart of the volume's controller node can give a client an earlier size.

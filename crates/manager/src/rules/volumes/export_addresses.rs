@@ -23,9 +23,9 @@ impl Volumes {
             node.record.name == controller
                 || (node.is_up() && node.record.registration.address.ip() == machine_ip)
         });
-        for volume in nodes.flat_map(|node| &node.volumes) {
-            for other in self.by_id[volume].record.exports.iter().map(|export| &export.spec) {
-                if (*volume, other.view) != (id, spec.view)
+        for volume in nodes.flat_map(|node| self.list_attached_volumes(node)) {
+            for other in self.by_id[&volume].record.exports.iter().map(|export| &export.spec) {
+                if (volume, other.view) != (id, spec.view)
                     && other.listen.is_some_and(|used| {
                         covers_address(used, address) || covers_address(address, used)
                     })

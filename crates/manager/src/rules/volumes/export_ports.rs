@@ -46,7 +46,7 @@ impl Volumes {
             // Its clients use its names, even if a restored backup gives them to a deleted volume.
             let has_listened = record.exports[index].uri.is_some();
             let Some(listen) = spec.get_plaintext_address() else { continue };
-            let address = format_port_address(nodes, &record.controller, listen);
+            let address = format_port_address(nodes, record.get_export_node(), listen);
             let port = self.export_ports.entry(address.clone());
             let port = port.or_insert(ExportPortRecord { address, ..Default::default() });
             for name in [String::new(), spec.name.clone()] {

@@ -136,6 +136,9 @@ pub(super) fn start_migration(
              that connects directly to a Unix socket can migrate"
         ));
     }
+    if let Some(node) = &record.export_node {
+        return refuse(format!("node {node}, from which volume {name} would migrate, is down"));
+    }
     record.check_export(View::Head)?;
     let destination = choose_attach_node(&cluster.nodes, &cluster.placement, record, request)?;
     let spec = build_export_spec(record, View::Head, request, true)?;

@@ -10,11 +10,13 @@ mod commits;
 mod controller_placement;
 mod copies;
 mod enforcement;
+mod evacuation;
 mod export_addresses;
 mod export_ports;
 mod migration;
 mod observation;
 mod outages;
+mod repair_owner;
 mod replacement;
 mod replicas;
 mod reports;
@@ -47,8 +49,11 @@ pub use self::copies::{
     is_protected_disk, list_last_copies,
 };
 pub use self::enforcement::{confirm_closed_exports, require_applied, require_available};
+pub use self::evacuation::{evacuate_node, require_evacuated};
 pub use self::export_ports::{ExportPortRecord, merge_export_names};
 pub use self::migration::{apply_migration_reports, move_committed_volumes};
+use self::repair_owner::RepairOwners;
+pub use self::repair_owner::{assign_repair_owners, return_to_export_node};
 pub use self::replacement::{discard_old_record, rename_volume};
 pub use self::replicas::{
     add_replica, clear_queued_flag, forget_former_disk, remove_replica, set_moving_replica,
@@ -81,6 +86,7 @@ pub struct Volumes {
     closing_exports: BTreeMap<String, BTreeMap<VolumeId, Option<u64>>>,
     /// The destination of each active migration.
     migration_destinations: BTreeMap<VolumeId, String>,
+    repair_owners: RepairOwners,
 }
 
 impl Deref for Volumes {
@@ -212,6 +218,10 @@ fn reconfigure_volume(
 /// Adds the volume to the load of its controller node and disks, or subtracts it.
 fn index_placement(cluster: &mut Cluster, record: &VolumeRecord, change: LoadChange) {
     cluster.nodes.count_volume(record, change);
+    match change {
+        LoadChange::Add => cluster.volumes.repair_owners.add_volume(record),
+        LoadChange::Subtract => cluster.volumes.repair_owners.remove_volume(record),
+    }
     placement::rank_controller(cluster, &record.controller);
     for replica in &record.replicas {
         cluster.disks.count_replica(record, replica, change);

@@ -30,6 +30,7 @@ pub fn get_volume_state(cluster: &Cluster, volume: &Volume) -> VolumeState {
         let is_serving = cluster.recovery.is_serving(cluster, volume.record.id);
         if is_serving { VolumeState::Degraded } else { VolumeState::Unavailable }
     } else if volume.record.has_failed_export()
+        || volume.record.export_node.is_some()
         || is_below_min_replicas(&cluster.disks, &cluster.placement, &volume.record)
     {
         VolumeState::Unavailable
@@ -68,6 +69,17 @@ pub fn explain_volume_state(cluster: &Cluster, volume: &Volume) -> String {
     }
     if let Some(source) = record.clone_source {
         return format!("it is being cloned from volume {}", cluster.volumes[&source].record.name);
+    }
+    if let Some(export_node) = &record.export_node {
+        let progress = match volume.get_status() {
+            _ if has_all_copies(cluster, volume) => "it has all of its copies",
+            Some(status) => status.reason.as_deref().unwrap_or("it is adding a copy"),
+            None => "it is starting",
+        };
+        return format!(
+            "its controller node {export_node} is down. Start that node, or stop its clients and run \
+             `pipevol node evacuate {export_node}`. Meanwhile node {controller} repairs it: {progress}"
+        );
     }
     if let Some(refusal) = nodes::find_active_refusal(&cluster.term, &cluster.nodes[controller]) {
         return format!("its controller {refusal}");
