@@ -71,6 +71,7 @@ impl Checkpoint<'_> {
         tracing::warn!(%volume, %shard, block_count, "store lost the range of a damaged index object");
         self.needs_recount.set(true);
         for damaged in &damaged_ranges {
+            self.recorded_ranges.borrow_mut().keep_zero_versions(&damaged.range);
             let cost_ns = context.execute_operation(&self.build_loss_operation(damaged));
             context.execute_operation(&LogOperation::MarkBackdatedLost(damaged.range.clone()));
             context.scheduler.charge_work(cost_ns).await;

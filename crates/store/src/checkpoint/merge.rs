@@ -255,6 +255,11 @@ impl Checkpoint<'_> {
                     damage
                         .protect_zero_versions(&mut window.lost_ranges, &(range.start..window.end));
                 }
+                // Without its `Zero` version, a trimmed block would be restored from before the trim.
+                for extent in self.recorded_ranges.borrow().find_extents(&(range.start..window.end))
+                {
+                    window.lost_ranges.keep_zero_versions(&extent.blocks);
+                }
                 for damaged in window.damaged_ranges.iter().filter(|_| window.has_read_error) {
                     window.lost_ranges.keep_zero_versions(&damaged.range);
                 }

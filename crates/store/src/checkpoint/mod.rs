@@ -16,6 +16,7 @@ use crate::Result;
 use crate::contents::FrozenState;
 use crate::context::{Context, Job};
 use crate::damage::increment_damage_count;
+use crate::index::lost::LostRanges;
 use crate::index::memtable::MemtableCut;
 use crate::index::{Block, Index, Partition, StampedRange};
 use crate::log::commit::wait_for_running_commits;
@@ -40,6 +41,8 @@ struct Checkpoint<'a> {
     damaged_ranges: RefCell<Vec<StampedRange>>,
     /// The same, for the damage that is a read error.
     unread_partitions: RefCell<Vec<UnreadPartition>>,
+    /// The lost ranges that this checkpoint has logged. `frozen` lacks them.
+    recorded_ranges: RefCell<LostRanges>,
     /// Retained runs need slots and pages that the new index does not refer to.
     has_retained_runs: Cell<bool>,
     /// The used slots and pages must be computed from the whole index.
@@ -121,6 +124,7 @@ async fn build_index(context: &Context, frozen: &FrozenState) -> Result<Index> {
         suspect_blocks: suspects.blocks,
         damaged_ranges: RefCell::default(),
         unread_partitions: RefCell::default(),
+        recorded_ranges: RefCell::default(),
         has_retained_runs: Cell::new(has_retained_runs),
         needs_recount: Cell::new(
             suspects.has_bitmap || (previous.has_retained_space && !has_retained_runs),

@@ -119,7 +119,9 @@ impl Driver {
     /// Starts recovery, and executes none of its requests. The store gets its own copy of the staging ring.
     pub fn new(mut disk: MemoryDisk, mut options: StoreOptions) -> Self {
         options.staging_ring = options.staging_ring.as_ref().map(StagingRing::reopen_copy);
-        let (now, (pending, events, io_counts)) = (Instant::now(), Default::default());
+        // A reopened store shares its maintenance budget with the earlier one, so real time would change a seed's run.
+        static START: LazyLock<Instant> = LazyLock::new(Instant::now);
+        let (now, (pending, events, io_counts)) = (*START, Default::default());
         let store = Store::open(options.clone(), now);
         Self {
             journal: disk.recover_journal(JournalTuning::tiny(), now),

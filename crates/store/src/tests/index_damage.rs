@@ -165,6 +165,29 @@ fn a_bad_delta_page_keeps_the_other_blocks_of_the_base_and_takes_its_stamp() {
 }
 
 #[test]
+fn second_damage_in_one_checkpoint_keeps_the_trims_in_the_first_lost_range() {
+    let mut driver = open_indexed(0);
+    let new_pages_offset = driver.disk.read_file(KEY, INDEX_FILE).unwrap().len();
+    driver.apply_mutations([Mutation::Trim(9..10)]);
+    driver.disk.flip_bit(KEY, INDEX_FILE, SECOND_PAGE_BIT);
+    driver
+        .store
+        .handle_request(driver.now, StoreRequest::Read { tag: TAG, view: View::Head, range: 8..9 });
+    while driver.store.get_progress().damage_count == 0 {
+        assert!(driver.run_step());
+    }
+    // The checkpoint has written the new base, and is about to read it again for its recount.
+    let bytes = driver.disk.read_file(KEY, INDEX_FILE).unwrap();
+    let mut offsets = (new_pages_offset..bytes.len()).step_by(BLOCK_SIZE);
+    let offset =
+        offsets.rfind(|offset| Structure::EntryPage.parse_length(&bytes[*offset..]).is_some());
+    driver.disk.flip_bit(KEY, INDEX_FILE, (offset.unwrap() as u64 + 30) * 8);
+    driver.wait_until_idle();
+    assert_eq!(driver.scan_store().unwrap().lost_ranges.len(), 2);
+    assert_eq!(driver.read_blocks(8..10), [Some(Content::Lost), Some(Content::Zero)]);
+}
+
+#[test]
 fn bad_bitmaps_lose_nothing() {
     let mut driver = open_indexed(0);
     let expected = driver.read_blocks(0..BLOCK_COUNT);
