@@ -241,7 +241,9 @@ fn a_read_takes_one_index_page_while_the_descriptors_fit_the_budget() {
     let mut driver = open_filled(size_bytes, get_default_options());
     for _ in 0..12 {
         write_randomly(&mut driver, size_bytes, 16 * MIB, |_| {});
-        driver.send_request(StoreRequest::Checkpoint { tag: TAG }).unwrap();
+        driver.store.handle_request(driver.now, StoreRequest::Checkpoint { tag: TAG });
+        driver.run_for(Duration::from_secs(1));
+        assert_eq!(driver.take_reply(), Ok(Some(StoreReply::Done)));
     }
     let read_count = measure_index_reads(&mut reopen_store(driver, budget_bytes), size_bytes);
     assert!(read_count < 1.15, "{read_count} index reads for each read");
