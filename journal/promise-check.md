@@ -316,6 +316,7 @@ how often each was entered, from the episodes' own evidence and the nodes' debug
 | The handover | No closed connection, error or lost write, also if it is cancelled. A crash in it is reported like any other. | `hand_over_busy_clients`, `fail_other_nodes_in_handover`, `kill_controller_in_handover`, `mix_faults` | Completed and cancelled handovers |
 | Images and seeds | A clone survives moves and the deletion of its image, source and siblings. A seed never serves. Each clone repairs a shared block. | `move_clones_of_an_image`, `lose_members_beside_a_seed`, `damage_shared_blocks` | New replicas with linked files |
 | Live migration | The second export serves through the move and the source's failure. Its abandoned writes stay fenced, and a loss fails it. | `migrate_busy_volume`, `fail_source_of_migration`, `abandon_forwarded_writes`, `lose_power_at_source` | Moves, with and without a synced stop |
+| Learners | One serves nothing before its join, and afterwards has every write alone. Pauses leave two copies. | `lose_members_beside_a_learner`, `serve_from_former_learner`, `pause_members_in_turn` | Learners, and those that may join |
 | Defragmentation | A crash while blocks move loses and tears nothing | `interrupt_defragmentation` | Crashes just after the store's log line |
 
 As a control, the check of groups failed in its first run on snapshots that three concurrent commands had taken. The check of diffs has a self-test.
@@ -327,3 +328,4 @@ As a control, the check of groups failed in its first run on snapshots that thre
 | A TCP client that reads no replies, and has a write that overlaps another connection's, cancels each handover of its node until that write times out. Its write waits for a proof that it cannot give. | No promise is broken, and the episode accepts that refusal for TCP alone. |
 | A forced attach during a handover delayed the volume by 3 s, once in 97 handovers. The new process waits for the clients of the replaced export before its takeover, and cannot answer them without it. | Not changed. It is the bounded wait of any replaced export. |
 | After the source of a migration fails, an unanswered write runs again, so it can take effect twice. The guarantees said that every block is linearizable. | They now name this case, and the same one of vhost-user-blk. The episode overlaps only abandoned writes there. |
+| `lose_members_beside_a_learner` first required every read to fail once the members were dead, and reported a violation in 2 of 2 runs. | The check's mistake. The learner had caught up from its controller and joined, as documented, and its data was right. Only a new controller must now refuse it. |

@@ -12,6 +12,8 @@ LOG_TEXTS = {
     "cancelled handover": "handover is cancelled",
     "defragmentation": "store defragments blocks",
     "synced move of a migration": "stopped for the move to another node",
+    "learner": "slow member becomes a learner",
+    "learner that may join": "learner is ready to join",
     "eviction": "was evicted because",
     "eviction of a stopping node": "evicted because its node is stopping",
 }
