@@ -87,3 +87,8 @@ No allowance changed: both seeds now reach the final reads, which must return th
 replica, which was empty, then did the same. The volume had one copy for 150 s, and the check that asks for `accept-loss` was restarted by each placement. With a later deadline, the seed was healthy after 218 s.
 This is also the cause of [an earlier seed](#an-acceptance-after-the-deadline). A rebuild that follows a stopped one now retries for 2 s, as in a takeover. That is safe for the same reason: the source keeps its copy, and a later
 read undoes the mark. In `replacement_does_not_repeat_the_retries_of_the_rebuilds_that_have_stopped`, the second copy exists 30 s earlier. A longer deadline in the checker was the other option, and would have hidden that time.
+
+## The id of a group's snapshot
+
+Seed 80335977997 of 9318e9ac waited for the export of a snapshot that did not exist. The simulator took a new snapshot's id from the last completed intent, which was the deletion of a failed
+group's snapshot. A first fix read the id from the metadata instead, but under the wrong key, and its fallback to the old rule hid that. The key is corrected, and the fallback is gone.

@@ -228,8 +228,7 @@ impl AdminClient {
         {
             let mut members = Vec::new();
             for (volume, creation) in attempt.snapshot_creations {
-                let id = get_snapshot_id(cluster, volume, name);
-                let snapshot = result.is_ok().then_some(id);
+                let snapshot = result.is_ok().then(|| get_snapshot_id(cluster, volume, name));
                 cluster.get_checkers().history.model.end_snapshot(volume, creation, snapshot);
                 inventory.entry(volume).or_default().extend(snapshot.map(|id| (name.clone(), id)));
                 members.extend(snapshot.map(|id| (volume, id)));
@@ -244,13 +243,14 @@ impl AdminClient {
     }
 }
 
-/// A snapshot has the id of the intent that created it. The deletion of a failed group's snapshot may follow that.
+/// The API omits the id, and the last completed intent may be the deletion of a failed group's snapshot.
 fn get_snapshot_id(cluster: &Cluster, volume: VolumeId, name: &str) -> SnapshotId {
-    let recorded_id = cluster.get_metadata().get(&format!("volumes/{volume}")).and_then(|record| {
-        let (prefix, _) = record.split_once(&format!(",\"name\":\"{name}\""))?;
-        prefix.rsplit_once("\"id\":")?.1.parse().ok()
-    });
-    SnapshotId(recorded_id.unwrap_or(cluster.get_membership(volume).completed_intent.0))
+    let recorded_id =
+        cluster.get_metadata().get(&format!("snapshots/{volume}")).and_then(|record| {
+            let (prefix, _) = record.split_once(&format!(",\"name\":\"{name}\""))?;
+            prefix.rsplit_once("\"id\":")?.1.parse().ok()
+        });
+    SnapshotId(recorded_id.expect("the metadata lists a snapshot whose creation has succeeded"))
 }
 
 fn begin_request(cluster: &mut Cluster, request: &AdminRequest) -> Attempt {
