@@ -95,6 +95,11 @@ A backup's threads used about 4 CPU seconds for each GiB, so eight of them were 
 
 The tenant of these runs writes over a snapshot, and so to fresh pages of tmpfs. Its p99 is above 2 ms without any backup.
 
+## A thousand backups
+
+`scripts/time-backups many-backups` makes 1,000 increments of 64 blocks of one volume. In one run of a debug build on a busy machine, the second and the last backup each took 0.12 s. Listing all took 1.3 s, deleting one from the middle
+2.3 s, and restoring the last 0.17 s. The manager's memory peaked at 77 MiB, and the controller's at 60 MiB.
+
 ## Not done
 
 - A salvage during a job has a rule, but no test. The job rules are tested only with real processes, not in the manager's simulated fleet.
@@ -103,4 +108,4 @@ The tenant of these runs writes over a snapshot, and so to fresh pages of tmpfs.
 - The replicas report a job's traffic as tenant traffic to other controllers.
 - Only MinIO over HTTP and a local directory were tested: not Amazon, HTTPS or NFS.
 - A crash during a write to a directory can leave a temporary file, which nothing removes.
-- A chain of 1,000 backups is tested by counting requests in a model, not by measuring a process. A dense 4 TiB volume was not tried.
+- A dense 4 TiB volume was not tried.
