@@ -317,6 +317,7 @@ how often each was entered, from the episodes' own evidence and the nodes' debug
 | Images and seeds | A clone survives moves and the deletion of its image, source and siblings. A seed never serves. Each clone repairs a shared block. | `move_clones_of_an_image`, `lose_members_beside_a_seed`, `damage_shared_blocks` | New replicas with linked files |
 | Live migration | The second export serves through the move and the source's failure. Its abandoned writes stay fenced, and a loss fails it. | `migrate_busy_volume`, `fail_source_of_migration`, `abandon_forwarded_writes`, `lose_power_at_source` | Moves, with and without a synced stop |
 | Learners | One serves nothing before its join, and afterwards has every write alone. Pauses leave two copies. | `lose_members_beside_a_learner`, `serve_from_former_learner`, `pause_members_in_turn` | Learners, and those that may join |
+| Repair without a controller | The export returns at its URI. A loss still fails it. A controller that has lost only the manager keeps serving. | `repair_without_controller`, `report_loss_after_repair`, `isolate_controller_from_manager` | Repairs while the node was away |
 | Defragmentation | A crash while blocks move loses and tears nothing | `interrupt_defragmentation` | Crashes just after the store's log line |
 
 As a control, the check of groups failed in its first run on snapshots that three concurrent commands had taken. The check of diffs has a self-test.
@@ -329,3 +330,4 @@ As a control, the check of groups failed in its first run on snapshots that thre
 | A forced attach during a handover delayed the volume by 3 s, once in 97 handovers. The new process waits for the clients of the replaced export before its takeover, and cannot answer them without it. | Not changed. It is the bounded wait of any replaced export. |
 | After the source of a migration fails, an unanswered write runs again, so it can take effect twice. The guarantees said that every block is linearizable. | They now name this case, and the same one of vhost-user-blk. The episode overlaps only abandoned writes there. |
 | `lose_members_beside_a_learner` first required every read to fail once the members were dead, and reported a violation in 2 of 2 runs. | The check's mistake. The learner had caught up from its controller and joined, as documented, and its data was right. Only a new controller must now refuse it. |
+| With a grace period of 1 s, a drain's target counted as failed while the cut-off controller was not yet down, and `node drain` reported the drain as blocked. | The drain continues by itself, as that message says. The episode now waits for its result instead of the command. |

@@ -23,6 +23,7 @@ class Promise(enum.Enum):
     PLANNED_STOPS = "A node's planned stop or restart loses no write, also if a fault interrupts it."
     HANDOVER = "A controller's restart closes no connection and fails no request, also if it is cancelled."
     MIGRATION = "The second export of a migration serves through the move, and through a source's failure."
+    REPAIR_OWNER = "A volume is repaired without its controller node, to which its export then returns."
     MIXED_VERSIONS = "Every promise holds beside nodes of the previous release, in any upgrade order."
     MIN_REPLICAS = "No write is acknowledged with fewer members than `--min-replicas`."
     LOCAL_DAMAGE = "Damage loses no block that has an intact copy, and no intact copy is erased."
