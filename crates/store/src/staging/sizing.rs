@@ -7,11 +7,15 @@ use std::time::{Duration, Instant};
 
 /// The ring fits the entries of this time. Without its headroom, that is a backlog of about 2 s.
 const LOAD_WINDOW: Duration = Duration::from_millis(2500);
+/// Beyond `BURST_BYTES`, the ring follows the mean load of this time. A burst of a few gigabytes, such as a restore,
+/// would otherwise take a third of its size in memory.
+const SUSTAINED_WINDOW: Duration = Duration::from_secs(25);
+const BURST_BYTES: u64 = 1 << 30;
 /// The ring keeps the size for its highest load for one to two of these.
 const PEAK_PERIOD: Duration = Duration::from_secs(15);
 
 pub struct RingSizer {
-    /// The times and totals of the calls in the last [`LOAD_WINDOW`], and of the one before them.
+    /// The times and totals of the calls in the last [`SUSTAINED_WINDOW`], and of the one before them.
     samples: VecDeque<(Instant, u64)>,
     /// Of the previous and the current period.
     peak_bytes: [u64; 2],
@@ -26,13 +30,18 @@ impl RingSizer {
     /// Returns the size for the load. `staged_bytes` is [`super::StagingRing::get_staged_bytes`].
     pub fn compute_size_bytes(&mut self, now: Instant, staged_bytes: u64) -> u64 {
         self.samples.push_back((now, staged_bytes));
-        while self.samples[1].0 + LOAD_WINDOW <= now {
+        while self.samples[1].0 + SUSTAINED_WINDOW <= now {
             self.samples.pop_front();
         }
         if self.period_end <= now {
             (self.peak_bytes, self.period_end) = ([self.peak_bytes[1], 0], now + PEAK_PERIOD);
         }
-        self.peak_bytes[1] = self.peak_bytes[1].max(staged_bytes - self.samples[0].1);
+        let old_count = self.samples.partition_point(|sample| sample.0 + LOAD_WINDOW <= now);
+        let recent_bytes = staged_bytes - self.samples[old_count.saturating_sub(1)].1;
+        let window_count = (SUSTAINED_WINDOW.as_millis() / LOAD_WINDOW.as_millis()) as u64;
+        let sustained_bytes = (staged_bytes - self.samples[0].1) / window_count;
+        let load_bytes = recent_bytes.min(sustained_bytes.max(BURST_BYTES));
+        self.peak_bytes[1] = self.peak_bytes[1].max(load_bytes);
         self.peak_bytes[0].max(self.peak_bytes[1])
     }
 }
@@ -52,5 +61,17 @@ mod tests {
         assert_eq!(sizes[..3], [25, 50, 75]);
         assert!(sizes[9..140].iter().all(|size| *size == 250), "{sizes:?}");
         assert_eq!(sizes.last(), Some(&0));
+    }
+
+    #[test]
+    fn only_a_sustained_load_gets_more_than_a_gibibyte() {
+        let (start, interval) = (Instant::now(), Duration::from_millis(250));
+        let mut sizer = RingSizer::new(start);
+        // 1 GiB/s.
+        let sizes_mib = Vec::from_iter((1..=120).map(|index| {
+            sizer.compute_size_bytes(start + interval * index, u64::from(index) << 28) >> 20
+        }));
+        assert!(sizes_mib[3..40].iter().all(|size| *size == 1024), "{sizes_mib:?}");
+        assert_eq!(sizes_mib[99..], [2560; 21]);
     }
 }
