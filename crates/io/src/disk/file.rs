@@ -7,7 +7,7 @@ use std::io::{self, IoSlice};
 use std::num::NonZeroU64;
 use std::ops::{Deref, Range};
 use std::os::fd::{AsFd, BorrowedFd};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 
@@ -41,6 +41,8 @@ struct Layout {
 pub(super) struct OpenFile {
     file: File,
     pub inode: InodeId,
+    /// Relative to the directory in which it was opened.
+    pub path: PathBuf,
     is_direct: bool,
     /// A lower bound of the length of a direct file.
     known_length: AtomicU64,
@@ -69,11 +71,12 @@ impl OpenFile {
         let mut flags = OFlags::RDWR | OFlags::NOATIME;
         flags.set(OFlags::CREATE, creates);
         flags.set(OFlags::DIRECT, is_direct);
-        let file = directory.open_file(name, flags)?;
+        let file = directory.open_file(&name, flags)?;
         let metadata = file.metadata()?;
         Ok(Self {
             known_length: AtomicU64::new(if is_direct { metadata.len() } else { 0 }),
             inode: metadata.into(),
+            path: name.as_ref().to_owned(),
             file,
             is_direct,
             space_change_count: 0.into(),

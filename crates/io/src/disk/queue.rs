@@ -266,7 +266,7 @@ impl DiskQueue {
             request.wait_while_stalled(operation.is_sync());
             if let (Some(ticket), DiskOperation::Sync { file: id }) = (flush_ticket, &operation)
                 && let Some(file) = request.shared.files.find_open_file(volume, *id)
-                && request.check_name(*id, &file).is_ok()
+                && request.check_name(&file).is_ok()
                 && file.start_shared_sync()
             {
                 return ticket.join_flush(request, *id, file);
@@ -281,9 +281,7 @@ impl DiskQueue {
         let files = &self.shared.files;
         (self.engine == DiskEngine::Inline
             || (file.kind == FileKind::Segment && files.is_direct(file)))
-            && files
-                .find_open_file(volume, file)
-                .is_none_or(|open| files.check_name(volume, file, &open).is_ok())
+            && files.find_open_file(volume, file).is_none_or(|open| files.check_name(&open).is_ok())
     }
 
     fn acquire_flush_ticket(&self) -> Option<FlushTicket> {
@@ -399,8 +397,8 @@ impl PendingRequest {
     }
 
     /// See [`StoreFiles::check_name`].
-    pub fn check_name(&self, id: FileId, file: &OpenFile) -> io::Result<()> {
-        self.shared.files.check_name(self.volume, id, file)
+    pub fn check_name(&self, file: &OpenFile) -> io::Result<()> {
+        self.shared.files.check_name(file)
     }
 
     pub fn fail_transfer(&mut self, transfer: &Transfer, error: io::Error) {

@@ -248,8 +248,8 @@ impl RingTask {
         // The device works meanwhile. A file that is deleted after this check is lost like one that is
         // deleted after the write.
         for key in durable_keys {
-            let RingTransfer { request, file, transfer, name_error } = &mut self.in_flight[key];
-            *name_error = request.check_name(transfer.file, file).err();
+            let RingTransfer { request, file, name_error, .. } = &mut self.in_flight[key];
+            *name_error = request.check_name(file).err();
         }
     }
 

@@ -47,11 +47,11 @@ impl StoreFiles {
         lock_mutex(&self.cached_files).get(&file).filter(|_| self.is_own_volume(volume))?.get_file()
     }
 
-    /// Gives `NotFound` unless the name `id` still leads to `file`. A file that another program has deleted
+    /// Gives `NotFound` unless the path of `file` still leads to it. A file that another program has deleted
     /// or replaced still accepts reads, writes and syncs, and a clone's link keeps its link count above zero.
     /// The open file keeps its path in the kernel's cache, so success waits for no device.
-    pub fn check_name(&self, volume: VolumeId, id: FileId, file: &OpenFile) -> io::Result<()> {
-        let inode = InodeId::from(self.disk.directory.stat_file(self.get_path(volume, id))?);
+    pub fn check_name(&self, file: &OpenFile) -> io::Result<()> {
+        let inode = InodeId::from(self.disk.directory.stat_file(&file.path)?);
         if inode == file.inode { Ok(()) } else { Err(io::ErrorKind::NotFound.into()) }
     }
 
@@ -59,7 +59,7 @@ impl StoreFiles {
         let (id, is_durable) = (transfer.file, transfer.is_durable);
         let file = self.open_file(volume, id, transfer.creates_file)?;
         let result = transfer.execute_blocking(&file).and_then(|output| match is_durable {
-            true => self.check_name(volume, id, &file).map(|()| output),
+            true => self.check_name(&file).map(|()| output),
             false => Ok(output),
         });
         if is_durable && result.is_err() {
@@ -94,7 +94,7 @@ impl StoreFiles {
                     Some(flush) => open.sync_and_record_layout(flush.device)?,
                     None => open.sync_through(proxy)?,
                 }
-                self.check_name(volume, file, &open)?
+                self.check_name(&open)?
             }
             DiskOperation::SyncDirectory => {
                 self.disk.directory.sync_directory(self.get_directory(volume))?
