@@ -228,6 +228,11 @@ impl Writeback {
         self.has_backlog_of(BACKLOG_LATENCY, now)
     }
 
+    /// Whether more blocks wait than the window has in flight.
+    pub fn has_waiting_window(&self, tuning: &StoreTuning) -> bool {
+        self.unwritten_block_count >= self.in_flight_block_count + tuning.writeback_window_blocks
+    }
+
     fn has_backlog_of(&self, age: Duration, now: Instant) -> bool {
         let closed_at = self.in_flight.front().and_then(|submitted| submitted.group.closed_at);
         closed_at.is_some_and(|closed_at| closed_at + age <= now)

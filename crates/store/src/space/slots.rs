@@ -19,6 +19,8 @@ use crate::slot::{MAX_FILE_COUNT, MAX_FILE_SLOTS, SLOT_BYTES, Slot};
 use crate::{Result, StoreTuning};
 
 const MAX_OPEN_SEGMENTS: usize = 3;
+/// A store with a backlog skips the gaps below the first of these that leaves most of the free space.
+const BACKLOG_GAP_LENGTHS: [u32; 3] = [16, 8, 4];
 /// The segment numbers that are kept for the writes in flight once a store reports itself full.
 const RESERVED_SEGMENT_COUNT: usize = 512;
 
@@ -318,7 +320,13 @@ impl SlotAllocator {
     }
 
     /// With `min_gap_length`, it opens only the gaps of that length, and none unless they are most of the free space.
-    fn open_segment(&mut self, number: usize, committed: Bitmap, min_gap_length: Option<u32>) {
+    fn open_segment(
+        &mut self,
+        number: usize,
+        committed: Bitmap,
+        min_gap_length: Option<u32>,
+        has_backlog: bool,
+    ) {
         self.selection_countdown = 0;
         let segment = &mut self.segments[number];
         if !segment.is_writable() {
@@ -328,11 +336,16 @@ impl SlotAllocator {
         let count_free = |busy: &Bitmap| length - busy.count_members();
         // A single free slot costs a whole disk request, so it waits for a neighbor to be
         // freed, unless such slots are most of the free space.
+        let is_most_free = |filled: &Bitmap| 2 * count_free(filled) >= count_free(&busy);
+        // A slow device completes a fixed number of requests, so a backlog skips longer gaps too.
+        let lengths = has_backlog.then_some(BACKLOG_GAP_LENGTHS).into_iter().flatten();
         let filled = match min_gap_length {
             Some(min_length) => busy.fill_short_gaps(length, min_length),
-            None => busy.fill_single_gaps(),
+            None => (lengths.map(|min_length| busy.fill_short_gaps(length, min_length)))
+                .find(is_most_free)
+                .unwrap_or_else(|| busy.fill_single_gaps()),
         };
-        if 2 * count_free(&filled) >= count_free(&busy) {
+        if is_most_free(&filled) {
             busy = filled;
         } else if min_gap_length.is_some() {
             segment.has_short_gaps = true;
@@ -402,8 +415,9 @@ pub async fn prefetch_segment(context: &Context, number: usize) -> Result<()> {
     if let Some(committed) = read_bitmap(context, &usage, ReadPolicy::Query).await? {
         let needs_long_gaps = context.evaluate_space_policy(|policy| policy.needs_long_gaps());
         let min_gap_length = needs_long_gaps.then_some(context.tuning.extent_blocks);
-        context.slots.borrow_mut().open_segment(number, committed, min_gap_length);
-        if needs_long_gaps {
+        let has_backlog = context.log.borrow().writeback.has_waiting_window(&context.tuning);
+        context.slots.borrow_mut().open_segment(number, committed, min_gap_length, has_backlog);
+        if needs_long_gaps || has_backlog {
             context.scheduler.charge_work(1000 + usage.used_end as usize / 4).await;
         }
     }
@@ -418,11 +432,23 @@ mod tests {
     fn reserve_of_a_segment_with_gaps_and_a_tail_needs_one_allocation() {
         let (mut allocator, tuning) = (SlotAllocator::default(), StoreTuning::default());
         allocator.extend_segment(0, 8);
-        allocator.open_segment(0, Bitmap::from_bytes(&[0b0000_1111]), None);
+        allocator.open_segment(0, Bitmap::from_bytes(&[0b0000_1111]), None, false);
         allocator.extend_segment(0, 64);
         let (number, offsets) = allocator.find_unallocated(32, &tuning).unwrap();
         allocator.segments[number].record_allocation(offsets);
         assert_eq!(allocator.find_unallocated(32, &tuning), None);
+    }
+
+    #[test]
+    fn backlog_skips_short_gaps_as_long_as_most_of_the_free_space_remains() {
+        for (has_backlog, expected_lengths) in [(false, &[2, 3, 5, 9][..]), (true, &[5, 9])] {
+            let (mut allocator, mut used) = (SlotAllocator::default(), Bitmap::default());
+            [2, 6, 12, 22].into_iter().for_each(|offset| used.insert(offset));
+            allocator.extend_segment(0, 23);
+            allocator.open_segment(0, used, None, has_backlog);
+            let gaps = std::iter::from_fn(|| allocator.take_gap(64));
+            assert_eq!(Vec::from_iter(gaps.map(|gap| gap.1.len())), expected_lengths);
+        }
     }
 
     #[test]
@@ -431,7 +457,7 @@ mod tests {
         {
             let mut allocator = SlotAllocator::default();
             allocator.extend_segment(0, 8);
-            allocator.open_segment(0, Bitmap::from_bytes(&[used_bits]), None);
+            allocator.open_segment(0, Bitmap::from_bytes(&[used_bits]), None, false);
             let gaps = std::iter::from_fn(|| allocator.take_gap(8));
             assert_eq!(gaps.flat_map(|gap| gap.1).collect::<Vec<_>>(), expected_offsets);
         }
