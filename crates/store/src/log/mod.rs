@@ -14,6 +14,7 @@ pub mod reader;
 pub mod record;
 pub mod replay;
 pub mod reserve;
+mod staged_blocks;
 pub mod sync;
 pub mod writeback;
 

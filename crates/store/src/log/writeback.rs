@@ -3,16 +3,16 @@
 //! The staging ring holds a batch meanwhile, so its blocks can wait for those of adjacent slots. A backlog waits
 //! here and not in the device's queue, where every sync and read would wait behind it. See `journal/slow-disk.md`.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use pipevol_protocol::BLOCK_SIZE;
 use smallvec::{SmallVec, smallvec};
 
 use super::BatchEnd;
 use super::record::{LogPosition, get_log_files};
+use super::staged_blocks::StagedBlocks;
 use crate::StoreTuning;
 use crate::context::Context;
 use crate::disk::{DiskOperation, DiskRequestId, FileId};
@@ -46,7 +46,8 @@ struct Group {
     /// When it stopped taking blocks.
     closed_at: Option<Instant>,
     files: SmallVec<[FileId; 3]>,
-    cached_slots: Vec<Slot>,
+    /// The staged batches so far, with those of this group.
+    staged_batch_count: u64,
 }
 
 struct SubmittedGroup {
@@ -68,9 +69,8 @@ pub struct Writeback {
     pub queued_block_count: u64,
     /// The blocks that are queued or in flight.
     unwritten_block_count: u64,
-    /// The staged runs among them by their first slot, for reads.
-    cached_runs: BTreeMap<u32, Bytes>,
-    queued_cached_slots: Vec<Slot>,
+    /// The staged ones among them.
+    staged_blocks: StagedBlocks,
     /// The queued blocks form a group as soon as one could be submitted. Until then their runs can grow.
     is_data_due: bool,
     /// The groups that wait for the window, with their writes.
@@ -108,22 +108,17 @@ impl Writeback {
 
     /// Takes the blocks of a batch. Those of its `staged` copy can be read before they are written.
     pub fn add_data(&mut self, batch: &mut RunQueue, staged: Option<&Bytes>) {
-        let mut start = 0;
-        for run in batch.runs.drain(..) {
-            let end = start + run.get_length();
-            if let Some(staged) = staged {
-                self.cached_runs.insert(run.first.0, staged.slice(start..end));
-                self.queued_cached_slots.push(run.first);
+        let block_count: u64 = batch.runs.iter().map(|run| u64::from(run.slot_count)).sum();
+        batch.runs.iter().for_each(|run| self.data.add_run(*run));
+        match staged.filter(|_| block_count > 0) {
+            Some(staged) => {
+                self.data.buffers.push_back(staged.clone());
+                self.staged_blocks.push_batch(batch.runs.clone(), staged.clone());
             }
-            self.data.add_run(run);
-            start = end;
-        }
-        match staged {
-            Some(staged) => self.data.buffers.extend((start > 0).then(|| staged.clone())),
             None => self.data.buffers.append(&mut batch.buffers),
         }
-        self.queued_block_count += (start / BLOCK_SIZE) as u64;
-        self.unwritten_block_count += (start / BLOCK_SIZE) as u64;
+        self.queued_block_count += block_count;
+        self.unwritten_block_count += block_count;
     }
 
     /// The record's data must have been added.
@@ -137,9 +132,7 @@ impl Writeback {
 
     /// The contents of `slot`, if they may not be in its file yet.
     pub fn find_block(&self, slot: Slot) -> Option<Bytes> {
-        let (first, run) = self.cached_runs.range(..=slot.0).next_back()?;
-        let offset = (slot.0 - first) as usize * BLOCK_SIZE;
-        (offset < run.len()).then(|| run.slice(offset..offset + BLOCK_SIZE))
+        self.staged_blocks.find_block(slot)
     }
 
     /// Writes everything of `scope` that is queued, after the earlier groups.
@@ -177,8 +170,8 @@ impl Writeback {
         }));
         if !writes.is_empty() {
             let block_count = std::mem::take(&mut self.queued_block_count);
-            let cached_slots = std::mem::take(&mut self.queued_cached_slots);
-            let group = Group { end, block_count, closed_at: None, files, cached_slots };
+            let staged_batch_count = self.staged_blocks.count_pushed_batches();
+            let group = Group { end, block_count, closed_at: None, files, staged_batch_count };
             self.waiting.push_back((group, writes));
         }
     }
@@ -266,7 +259,7 @@ impl Writeback {
             self.unwritten_block_count -= group.block_count;
             self.in_flight_block_count -= group.block_count;
             self.dirty_files.extend(group.files);
-            group.cached_slots.iter().for_each(|first| _ = self.cached_runs.remove(&first.0));
+            self.staged_blocks.remove_batches(group.staged_batch_count);
             has_ended_group = true;
         }
         self.submit_groups(context);
