@@ -1,12 +1,16 @@
 //! Measures a store's own CPU time and its disk requests on a full volume in steady state.
 //! Metadata goes to a `MemoryDisk`. Block data is counted and discarded, so no answer is checked.
+//! In the phase `slow`, the device completes a fifth fewer data requests than the steady state needs.
 //!
 //! Usage: `store_cost SIZE_MIB BUDGET_MIB SPARE_MIB LENDABLE_MIB uniform|zipf WRITES`
 
+use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use pipevol_protocol::*;
-use pipevol_store::disk::{DiskOperation, DiskOutput, DiskRequest, DiskResult, FileKind};
+use pipevol_store::disk::{
+    DiskOperation, DiskOutput, DiskRequest, DiskRequestId, DiskResult, FileKind,
+};
 use pipevol_store::memory_disk::MemoryDisk;
 use pipevol_store::{IndexCache, Store, StoreEvent, StoreOptions, StoreTuning};
 use rand::rngs::SmallRng;
@@ -33,6 +37,7 @@ struct Totals {
     slow_call_count: u64,
     longest_call: Duration,
     peak_used_bytes: u64,
+    peak_backlog_count: u64,
     /// Requests and bytes, indexed by `FileKind`.
     writes: [(u64, u64); 4],
     reads: [(u64, u64); 4],
@@ -46,6 +51,9 @@ struct Bench {
     totals: Totals,
     eviction_buffer: Vec<u8>,
     eviction_offset: usize,
+    /// The time of a slow device for one run of slots, and its requests with their completion times.
+    run_duration: Duration,
+    device_queue: VecDeque<(Instant, DiskRequestId)>,
 }
 
 impl Bench {
@@ -86,6 +94,20 @@ impl Bench {
         }
     }
 
+    /// Returns `None` if the request waits for the slow device.
+    fn start_request(&mut self, request: DiskRequest) -> Option<(DiskRequestId, DiskResult)> {
+        let id = request.id;
+        if let DiskOperation::WriteRuns { runs, .. } = &request.operation
+            && !self.run_duration.is_zero()
+        {
+            let start = self.device_queue.back().map_or(self.now, |last| last.0.max(self.now));
+            let duration = self.run_duration * runs.get_ranges().len() as u32;
+            self.device_queue.push_back((start + duration, id));
+            return self.execute_request(request).err().map(|error| (id, Err(error)));
+        }
+        Some((id, self.execute_request(request)))
+    }
+
     /// One turn of an event loop. Returns whether more work is ready.
     fn run_turn(&mut self) -> bool {
         loop {
@@ -95,13 +117,14 @@ impl Bench {
                 }
                 std::iter::from_fn(|| store.poll_disk_request(now)).collect()
             });
-            if requests.is_empty() {
+            let (now, mut results) = (self.now, Vec::new());
+            while let Some((_, id)) = self.device_queue.pop_front_if(|(end, _)| *end <= now) {
+                results.push((id, Ok(DiskOutput::Done)));
+            }
+            if requests.is_empty() && results.is_empty() {
                 break;
             }
-            let results: Vec<_> = requests
-                .into_iter()
-                .map(|request| (request.id, self.execute_request(request)))
-                .collect();
+            results.extend(requests.into_iter().filter_map(|request| self.start_request(request)));
             self.time_calls(|store, now| {
                 results
                     .into_iter()
@@ -110,6 +133,8 @@ impl Bench {
         }
         let used_bytes = self.store.get_progress().space.used_bytes;
         self.totals.peak_used_bytes = self.totals.peak_used_bytes.max(used_bytes);
+        let backlog_count = self.last_sequence.0 - self.store.get_progress().held.sequence.0;
+        self.totals.peak_backlog_count = self.totals.peak_backlog_count.max(backlog_count);
         let is_due = self.store.poll_timeout().is_some_and(|timeout| timeout <= self.now);
         if is_due {
             self.time_calls(Store::handle_timeout);
@@ -157,13 +182,14 @@ impl Bench {
             |bytes: u64, count: u64| bytes as f64 / (count.max(1) * BLOCK_SIZE as u64) as f64;
         println!(
             "{phase:6} run {:5.2}  data written {:.2} read {:.2}  metadata written {:.3}  index reads {:.3}  \
-             space {:.3}  {:4} ns  calls over 200 us {}/{} longest {:.0?}",
+             space {:.3}  backlog {}  {:4} ns  calls over 200 us {}/{} longest {:.0?}",
             divide(data_writes.1, data_writes.0),
             divide(data_writes.1, request_count),
             divide(data_reads.1, request_count),
             divide(manifest_writes.1 + log_writes.1 + index_writes.1, request_count),
             index_reads.0 as f64 / request_count as f64,
             divide(totals.peak_used_bytes, block_count),
+            totals.peak_backlog_count,
             totals.store_time.as_nanos() / u128::from(request_count),
             totals.slow_call_count,
             totals.call_count,
@@ -214,8 +240,17 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     );
     let (disk, last_sequence, totals, eviction_offset) = Default::default();
     let eviction_buffer = vec![1; EVICTION_BUFFER_BYTES];
-    let mut bench =
-        Bench { store, disk, now, last_sequence, totals, eviction_buffer, eviction_offset };
+    let mut bench = Bench {
+        store,
+        disk,
+        now,
+        last_sequence,
+        totals,
+        eviction_buffer,
+        eviction_offset,
+        run_duration: Duration::ZERO,
+        device_queue: VecDeque::new(),
+    };
     let mut random = SmallRng::seed_from_u64(1);
 
     while bench.run_turn() {}
@@ -224,9 +259,15 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         bench.write_blocks([first_block].into_iter(), &stripe);
     }
     bench.print_totals("fill", block_count, block_count);
-    for (phase, write_count) in
-        [("warmup", write_count), ("steady", write_count), ("burst", write_count / 16)]
-    {
+    let phases =
+        [("warmup", 1), ("steady", 1), ("slow", 4), ("slow", 4), ("after", 4), ("burst", 16)];
+    let mut steady_run_count = 1;
+    for (phase, write_count) in phases.map(|(phase, divisor)| (phase, write_count / divisor)) {
+        let steady_duration = BATCH_INTERVAL * (4 * write_count / BATCH_LENGTH) as u32;
+        bench.run_duration = match phase {
+            "slow" => steady_duration * 5 / 4 / steady_run_count,
+            _ => Duration::ZERO,
+        };
         if phase == "burst" {
             bench.wait_until_idle();
             bench.print_totals("idle", block_count, block_count);
@@ -234,6 +275,9 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         for _ in 0..write_count / BATCH_LENGTH {
             let blocks = (0..BATCH_LENGTH).map(|_| choose_block(&mut random, block_count));
             bench.write_blocks(blocks, &stripe.slice_block(0));
+        }
+        if phase == "steady" {
+            steady_run_count = bench.totals.writes[FileKind::Segment as usize].0 as u32;
         }
         bench.print_totals(phase, write_count, block_count);
     }
