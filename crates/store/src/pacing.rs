@@ -13,9 +13,11 @@ use crate::context::Context;
 use crate::maintenance::{MemtableLevel, get_memtable_level};
 use crate::space::monitor::Pressure;
 
-/// A checkpoint should end after this share of the writes until the next one. A longer one would leave no margin, and
-/// would hold back the replaced slots.
+/// A checkpoint should end after this share of the writes until the next one, which leaves a margin.
 const CHECKPOINT_PERCENT: u64 = 65;
+/// It should also end before writes to this share of the store's blocks. It holds back the replaced slots, and
+/// fewer free slots make shorter runs.
+const DELAY_PERCENT: u64 = 5;
 /// The bounds and the initial value of the estimated work that a written block pays for.
 const MIN_NS_PER_BLOCK: u64 = 250;
 const MAX_NS_PER_BLOCK: u64 = 2000;
@@ -178,7 +180,9 @@ impl Pacer {
         let block_count = current.block_count - start.block_count;
         if block_count >= context.tuning.min_memtable_entries {
             let work_ns = current.paced_work_ns - start.paced_work_ns;
-            let needed_ns = work_ns * 100 / (block_count * CHECKPOINT_PERCENT);
+            let delay_count = context.contents.borrow().indexed_blocks * DELAY_PERCENT / 100;
+            let needed_ns =
+                work_ns / (block_count * CHECKPOINT_PERCENT / 100).min(delay_count).max(1);
             self.ns_per_block =
                 needed_ns.max(self.ns_per_block * 7 / 8).clamp(MIN_NS_PER_BLOCK, MAX_NS_PER_BLOCK);
         }

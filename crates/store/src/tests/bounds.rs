@@ -566,7 +566,7 @@ fn write_cancels_the_release_of_an_idle_store() {
 }
 
 #[test]
-fn checkpoints_spread_over_most_writes_and_end_before_the_next_is_due() {
+fn checkpoints_of_a_small_store_spread_over_two_fifths_of_its_writes() {
     let mut driver = open_filled(GIB, build_options(StoreTuning::default(), 256 * MIB));
     let (mut random, mut batch_costs_ns) = (SmallRng::seed_from_u64(1), Vec::new());
     for _ in 0..8192 {
@@ -581,7 +581,10 @@ fn checkpoints_spread_over_most_writes_and_end_before_the_next_is_due() {
     let mut block_costs_ns = Vec::from_iter(windows);
     block_costs_ns.sort_unstable();
     let mean_ns = block_costs_ns.iter().sum::<u64>() / 128;
-    assert!(mean_ns > 200 && block_costs_ns[127] < mean_ns * 2, "{block_costs_ns:?}");
+    assert!(
+        mean_ns > 200 && (mean_ns * 2..mean_ns * 3).contains(&block_costs_ns[127]),
+        "{block_costs_ns:?}"
+    );
 }
 
 #[test]
