@@ -153,7 +153,10 @@ fn assert_unflushed_write_survives_a_crash(cluster: &TestCluster, volume: &TestV
 
 #[test]
 fn staging_ring_leaves_space_for_witnesses_on_a_small_tmpfs() {
-    run_with_small_witness_tmpfs(|cluster, _| {
+    run_with_small_witness_tmpfs(|cluster, root| {
+        let ring = &list_files(root)[0];
+        let measure_ring = || ring.metadata().unwrap().len();
+        assert_eq!(wait_until(measure_ring, |ring_bytes| *ring_bytes >= 30 * MIB) / MIB, 32);
         let volume = cluster.create_named_volume("db", "--size 1G --replicas 1");
         assert_unflushed_write_survives_a_crash(cluster, &volume);
     });
