@@ -167,6 +167,7 @@ impl Durability {
 
     pub fn drop_expired(&mut self, now: Instant) {
         self.waiters.retain(|waiter| now < waiter.requester.deadline);
+        self.packer.unmap_unused_pages(now);
         if self.retained.is_empty() {
             self.retained.shrink_to_fit();
         }
