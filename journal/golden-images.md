@@ -30,12 +30,29 @@ An image is a name in the record of each base volume. The stores hold copies of 
 ## Seeds
 
 A seed is a clone of a base volume's store, under the id of the volume that will be rebuilt there. It has a lineage that ranks like an empty store, so
-no takeover and no salvage can choose it. The rebuild compares every block as it does for any stale replica. A wrong seed therefore costs only space and time.
+no takeover and no salvage can choose it. The rebuild compares the checksum of every block, as it does for any stale replica. A wrong seed therefore costs only space and time.
 
 The first design let the target create its own seed. That fails because the source store must stop writing to the files that it shares, and only its own
 controller can order that. So a seed is an intent of the base volume, and the manager hides the new replica from the clone's controller until the intent ends, or for 30 s.
 
 ## Measurements
+
+`scripts/time-clones reads reads loss drain` ran once on an idle 32-core VM, with 12 disks on tmpfs and 200 clones of a full 2 GiB image. The figures for 0.5.0 are from an earlier run on another machine.
+
+| | Release 0.5.0 | Now |
+|---|---|---|
+| Disks that hold clones | 3 | 12, with 49 to 51 replicas each |
+| Space on each disk | | At most 2,096 MiB, with the journal |
+| Space of a clone's replica | | 309 KiB, at most 408 |
+| Creation, with the command's start | 54 ms | Median 52 ms, slowest 71, once the base had spread; 43 and 262 before |
+| A node is removed | A full copy for each clone | Repaired in about 1 s; 51 to 56 replicas and at most 2,106 MiB on each disk |
+| A node is drained | The same | 52 s; 59 to 61 replicas and at most 2,108 MiB |
+| Random 64 KiB reads of all clones, and of one volume | | 5,284 and 4,665 MiB/s; in a second pass 5,061 and 4,459 |
+| Written for a clone of 4 GiB, on one replica | 16.9 MiB | 0.2 MiB |
+| Written to delete a snapshot of 4 GiB that differs by 1 MiB | 16.8 MiB | 1.6 MiB |
+
+The first 50 clones were created on three disks. Spreading the base and rebalancing them took 122 s. That and the drain are far slower than the repair, which has no erasure check.
+The `refill` step did not fit that run's time limit. With 100 clones of 64 MiB, it left 23 to 28 replicas on each of 11 disks, and at most 552 KiB for a replica.
 
 A Linux guest booted under QEMU from two clones of an imported, compressed qcow2 file, through SeaBIOS and SYSLINUX. Each verified a file of 20 MiB on its ext4 root,
 and kept its own count of boots.

@@ -98,7 +98,10 @@ fn normalize_result(result: DiskResult, operation: &DiskOperation, is_direct: bo
             [bytes.to_vec(), vec![0; padding_bytes]].concat()
         }
         (Ok(DiskOutput::Files(mut files)), _) => {
+            // Each disk has identities of its own, so only their equality is compared.
+            let identities = Vec::from_iter(files.iter().map(|info| info.identity));
             for info in &mut files {
+                info.identity = identities.iter().filter(|id| **id == info.identity).count() as _;
                 info.allocated_bytes = 0;
                 info.size_bytes *= u64::from(!is_padded(info.file));
             }

@@ -153,7 +153,7 @@ fn damaged_shared_block_is_repaired_in_every_volume_that_refers_to_it() -> Check
 }
 
 #[test]
-fn seed_with_a_damaged_block_joins_only_with_an_intact_copy_of_it() -> CheckResult {
+fn damaged_block_of_a_seed_is_repaired_before_a_drain_erases_a_copy() -> CheckResult {
     let (mut simulation, block) = start_clones(0)?;
     start_drain(&mut simulation)?;
     wait_for_seed(&mut simulation, CLONE)?;
