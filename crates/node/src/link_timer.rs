@@ -32,10 +32,19 @@ impl LinkTimer {
     fn new(context: &Context, scope: StageScope, stages: [Stage; 2]) -> Self {
         let [write, sync] = stages.map(|stage| PositionTimer {
             recorder: context.create_recorder(scope, stage),
+            requested: Position::default(),
             reached: Position::default(),
             sample: None,
         });
         Self { write, sync, ping_recorder: None, ping_sent_at: None }
+    }
+
+    pub fn has_unanswered_write(&self) -> bool {
+        self.write.requested > self.write.reached
+    }
+
+    pub fn has_unanswered_sync(&self) -> bool {
+        self.sync.requested > self.sync.reached
     }
 
     pub fn record_request(&mut self, now: Instant, epoch: Epoch, request: &Request) {
@@ -75,6 +84,7 @@ impl LinkTimer {
 /// Measures how long a cumulative position takes to reach a requested one.
 struct PositionTimer {
     recorder: LatencyRecorder,
+    requested: Position,
     reached: Position,
     sample: Option<(Position, Instant)>,
 }
@@ -82,6 +92,7 @@ struct PositionTimer {
 impl PositionTimer {
     /// A request for a position that was already reported may get no response, so it is not timed.
     fn start_sample(&mut self, now: Instant, requested: Position) {
+        self.requested = self.requested.max(requested);
         if requested > self.reached {
             self.sample.get_or_insert((requested, now));
         }

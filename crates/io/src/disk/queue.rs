@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::task::Waker;
 use std::time::Instant;
@@ -36,6 +37,12 @@ pub struct DiskQueue {
     /// The transfers of this turn.
     ring_batch: Vec<RingMessage>,
     write_task: Option<WriteTaskHandle>,
+    /// The writeback of this turn to a file system in memory, which must not delay the turn's responses.
+    inline_batch: Vec<(DiskRequestId, VolumeId, RunsWrite)>,
+    /// The journal's running commit. Its completion gives the task a turn.
+    commit_id: Option<DiskRequestId>,
+    /// See [`Self::defer_writeback`].
+    deferred_until: Option<Instant>,
     /// Requests that an injected fault holds, with their submission times. The second queue has the syncs.
     held: [VecDeque<(Instant, DiskRequest)>; 2],
     drained: Vec<(DiskRequestId, DiskResult)>,
@@ -46,6 +53,8 @@ struct Shared {
     files: StoreFiles,
     completions: Mutex<Vec<(DiskRequestId, DiskResult)>>,
     waker: Waker,
+    /// A completed writeback does not wake the task.
+    defers_writeback: AtomicBool,
     _guard: Box<dyn Send + Sync>,
 }
 
@@ -55,6 +64,7 @@ pub(super) struct PendingRequest {
     id: DiskRequestId,
     pub volume: VolumeId,
     is_completed: bool,
+    is_writeback: bool,
     pub flush_ticket: Option<FlushTicket>,
     /// Present if this is one run of a larger request.
     whole: Option<Arc<SplitRequest>>,
@@ -98,6 +108,7 @@ impl DiskQueue {
             files,
             completions: Mutex::default(),
             waker: context.get_waker().clone(),
+            defers_writeback: false.into(),
             _guard: Box::new(guard),
         };
         Self {
@@ -106,6 +117,9 @@ impl DiskQueue {
             tasks,
             ring_batch: Vec::new(),
             write_task: None,
+            inline_batch: Vec::new(),
+            commit_id: None,
+            deferred_until: None,
             held: Default::default(),
             drained: Vec::new(),
             timer: RequestTimer::default(),
@@ -114,6 +128,8 @@ impl DiskQueue {
 
     pub fn submit_request(&mut self, now: Instant, request: DiskRequest) {
         self.timer.record_submission(now, &request);
+        self.commit_id =
+            request.operation.is_journal_commit().then_some(request.id).or(self.commit_id);
         // The journal's own queue applies the faults to its requests.
         if self.shared.files.disk.fault_injector.is_none()
             || matches!(request.operation, DiskOperation::Journal(_))
@@ -139,7 +155,27 @@ impl DiskQueue {
         }
     }
 
+    /// Whether a completion of the journal is due, so that a flush does not wait for the writeback alone.
+    pub fn has_running_commit(&self) -> bool {
+        self.commit_id.is_some()
+    }
+
+    /// Lets completed writeback wait until `deadline` for a turn that has another cause. A wake-up costs as
+    /// much as the writeback of a batch. With `None`, each completion gives the task a turn.
+    pub fn defer_writeback(&mut self, deadline: Option<Instant>) {
+        let is_writeback = |(_, request): &(_, DiskRequest)| {
+            matches!(request.operation, DiskOperation::WriteRuns { .. })
+        };
+        self.deferred_until = deadline
+            .filter(|_| !self.timer.is_timing_writeback() && self.held[0].iter().all(is_writeback));
+        // The lock of `completions` orders this store against each completion.
+        self.shared.defers_writeback.store(self.deferred_until.is_some(), Ordering::Relaxed);
+    }
+
     pub fn finish_turn(&mut self) {
+        for (id, volume, write) in self.inline_batch.drain(..) {
+            self.shared.push_completion(id, self.shared.files.write_runs(volume, &write));
+        }
         self.write_task.iter_mut().for_each(WriteTaskHandle::send_batch);
         if let Some(ring) = &self.tasks.ring {
             ring.send_batch(&mut self.ring_batch);
@@ -153,6 +189,7 @@ impl DiskQueue {
     pub fn drain_completions(&mut self) -> impl Iterator<Item = (DiskRequestId, DiskResult)> {
         std::mem::swap(&mut self.drained, &mut lock_mutex(&self.shared.completions));
         for (id, result) in &self.drained {
+            self.commit_id.take_if(|commit_id| commit_id == id);
             self.shared.files.disk.record_result(result);
             self.timer.record_completion(*id, &self.shared.files.disk.recorders);
         }
@@ -160,11 +197,13 @@ impl DiskQueue {
     }
 
     pub fn poll_timeout(&self, now: Instant) -> Option<Instant> {
-        let active = self.get_faults_of_held_requests()?;
-        [false, true]
-            .into_iter()
-            .filter_map(|is_sync| self.get_release_time(now, &active, is_sync))
-            .min()
+        let active = self.get_faults_of_held_requests();
+        let [transfer_at, sync_at] =
+            [false, true].map(|is_sync| self.get_release_time(now, active.as_ref()?, is_sync));
+        // Each request that has left the task has a reference.
+        let has_requests = transfer_at.is_some() || Arc::strong_count(&self.shared) > 1;
+        let transfer_at = self.deferred_until.filter(|_| has_requests).or(transfer_at);
+        transfer_at.into_iter().chain(sync_at).min()
     }
 
     pub fn handle_timeout(&mut self, now: Instant) {
@@ -294,6 +333,7 @@ impl DiskQueue {
             id,
             volume,
             is_completed: false,
+            is_writeback: false,
             flush_ticket: None,
             whole: None,
         }
@@ -302,16 +342,18 @@ impl DiskQueue {
     /// The store's task does no work for each run, except where it writes to memory itself.
     fn start_runs(&mut self, id: DiskRequestId, volume: VolumeId, write: RunsWrite) {
         let files = &self.shared.files;
-        if self.write_task.is_some() {
-            return self
-                .offload_write(WriteMessage::Runs(self.create_pending_request(id, volume), write));
-        }
         let file = files.find_open_file(volume, write.file);
-        if self.engine == DiskEngine::Inline && can_write_inline(files, write.file, file.as_deref())
+        if self.engine == DiskEngine::Inline
+            && self.write_task.is_none()
+            && can_write_inline(files, write.file, file.as_deref())
         {
-            return self.shared.push_completion(id, files.write_runs(volume, &write));
+            return self.inline_batch.push((id, volume, write));
         }
-        let request = self.create_pending_request(id, volume);
+        let mut request = self.create_pending_request(id, volume);
+        request.is_writeback = true;
+        if self.write_task.is_some() {
+            return self.offload_write(WriteMessage::Runs(request, write));
+        }
         match file.filter(|file| !file.needs_preallocation(write.get_end_offset())) {
             Some(file) if self.engine == DiskEngine::IoUring => {
                 self.ring_batch.push(RingMessage::Runs(request, file, write));
@@ -415,7 +457,9 @@ impl PendingRequest {
             (Some(_), Ok(_)) => {}
             (None, result) => {
                 lock_mutex(&self.shared.completions).push((self.id, result));
-                self.shared.waker.wake_by_ref();
+                if !(self.is_writeback && self.shared.defers_writeback.load(Ordering::Relaxed)) {
+                    self.shared.waker.wake_by_ref();
+                }
             }
         }
     }
@@ -503,7 +547,18 @@ impl PendingRequest {
         write.iter_transfers().map(move |mut transfer| {
             transfer.prepare_source(is_direct);
             let (shared, whole) = (whole.request.shared.clone(), Some(whole.clone()));
-            (Self { shared, id, volume, is_completed: false, flush_ticket: None, whole }, transfer)
+            (
+                Self {
+                    shared,
+                    id,
+                    volume,
+                    is_completed: false,
+                    is_writeback: false,
+                    flush_ticket: None,
+                    whole,
+                },
+                transfer,
+            )
         })
     }
 

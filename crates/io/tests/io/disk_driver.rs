@@ -7,7 +7,7 @@ use std::sync::mpsc::{Receiver, channel};
 use std::time::Instant;
 
 use pipevol_files::DirectoryHandle;
-use pipevol_io::{Disk, DiskEngine, DiskOptions, DiskQueue, EventLoopPool, Mailbox, Turn};
+use pipevol_io::{Context, Disk, DiskEngine, DiskOptions, DiskQueue, EventLoopPool, Mailbox, Turn};
 use pipevol_protocol::{BLOCK_SIZE, ShardIndex, ShardKey, VolumeId};
 use pipevol_store::disk::{
     DiskOperation, DiskRequest, DiskRequestId, DiskResult, FileId, FileKind,
@@ -84,6 +84,17 @@ impl DiskDriver {
         options: DiskOptions,
         is_offloaded: fn(u64) -> bool,
     ) -> Self {
+        Self::start_with_hook(directory, options, move |queue, context, turn_number| {
+            queue.set_offloaded(context, is_offloaded(turn_number));
+        })
+    }
+
+    /// `prepare_queue` gets the number of a turn, whose requests are already queued.
+    pub fn start_with_hook(
+        directory: TempDir,
+        options: DiskOptions,
+        mut prepare_queue: impl FnMut(&mut DiskQueue, &Context, u64) + Send + 'static,
+    ) -> Self {
         let disk = open_disk(&directory, options).unwrap();
         let pool = EventLoopPool::new(Some(1));
         let ((sender, completions), (guard, activity)) = (channel(), channel());
@@ -99,10 +110,13 @@ impl DiskDriver {
                     queue.submit_request(now, request);
                 }
                 turn_number += 1;
-                queue.set_offloaded(&context, is_offloaded(turn_number));
+                prepare_queue(&mut queue, &context, turn_number);
                 queue.drain_completions().for_each(|completion| sender.send(completion).unwrap());
                 queue.finish_turn();
-                Turn::Wait(queue.poll_timeout(now))
+                match queue.has_completions() {
+                    true => Turn::Yield,
+                    false => Turn::Wait(queue.poll_timeout(now)),
+                }
             }
         });
         let driver = Self { pool, disk, mailbox, completions, activity, directory };

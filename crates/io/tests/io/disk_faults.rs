@@ -2,10 +2,11 @@ use std::sync::mpsc::RecvTimeoutError;
 use std::time::{Duration, Instant};
 
 use pipevol_io::{DiskEngine, DiskFaults, DiskOptions, Stall};
-use pipevol_store::disk::DiskOperation;
+use pipevol_protocol::BLOCK_SIZE;
+use pipevol_store::disk::{DiskOperation, RunList};
 
 use crate::disk_driver::*;
-use crate::{TEST_TIMEOUT, probe_loop, receive_value};
+use crate::{TEST_TIMEOUT, build_pattern, probe_loop, receive_value};
 
 /// How long a test waits for something that must not happen.
 const OBSERVATION_TIME: Duration = Duration::from_millis(100);
@@ -110,4 +111,30 @@ fn guard_outlives_the_task_while_a_request_is_running() {
     assert_eq!(driver.activity.recv_timeout(OBSERVATION_TIME), Err(RecvTimeoutError::Timeout));
     set_faults(&driver, DiskFaults::default());
     assert_eq!(driver.activity.recv_timeout(TEST_TIMEOUT), Err(RecvTimeoutError::Disconnected));
+}
+
+#[test]
+fn deferred_writeback_completes_at_its_deadline_without_another_event() {
+    const DEFERRAL: Duration = Duration::from_millis(200);
+    let latency = Duration::from_micros(100);
+    for (engine, latency) in [(DiskEngine::Inline, latency), (DiskEngine::Threads, Duration::ZERO)]
+    {
+        let options =
+            DiskOptions { engine: Some(engine), allows_fault_injection: true, ..DEFAULT_OPTIONS };
+        let driver =
+            DiskDriver::start_with_hook(create_memory_directory(), options, |queue, _, _| {
+                queue.defer_writeback(Some(Instant::now() + DEFERRAL));
+            });
+        set_faults(&driver, DiskFaults { latency, ..DiskFaults::default() });
+        let measure_writeback = || {
+            let ranges = std::iter::once(0..BLOCK_SIZE as u64).collect();
+            let runs =
+                RunList::new(ranges, vec![build_pattern(0, BLOCK_SIZE).into()].into()).into();
+            let (file, started_at) = (build_segment_id(0), Instant::now());
+            driver.execute_operation(DiskOperation::WriteRuns { file, runs }).unwrap();
+            started_at.elapsed()
+        };
+        // A writeback that is timed for the metrics is not deferred.
+        assert!((0..100).any(|_| measure_writeback() >= DEFERRAL), "{engine:?}");
+    }
 }

@@ -11,7 +11,7 @@ use pipevol_io::{
 };
 use pipevol_protocol::{
     DiskId, Epoch, Frame, JoinRequest, Message, Request, Response, ShardKey, StageScope,
-    StoreSummary,
+    StoreRequest, StoreSummary,
 };
 use pipevol_replication::channels::ChannelError;
 use pipevol_replication::{
@@ -31,6 +31,8 @@ const MAX_BLOCKS_PER_TURN: u64 = 96;
 const MAX_DISK_ROUNDS_PER_TURN: usize = 2;
 /// A link is not read while this much waits for its peer.
 const MAX_QUEUED_BYTES: usize = 16 << 20;
+/// For this long after a write, a completed writeback waits for the turn of the next one.
+const WRITEBACK_DEFERRAL: Duration = Duration::from_millis(4);
 /// How long a closed link may take to send its last frames.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -75,6 +77,7 @@ pub(super) struct ShardTask {
 struct LinkEntry {
     link: LinkConnections<Response, ReceivedRequest>,
     timer: LinkTimer,
+    last_write_at: Option<Instant>,
     /// Set once the shard has closed the link.
     close_deadline: Option<Instant>,
 }
@@ -107,6 +110,10 @@ impl LinkEntry {
                     return Err(LinkFailure::Connection(error.into()));
                 }
                 Request::AllowPolling => allow_polling(),
+                Request::Store(StoreRequest::Mutate { .. }) => {
+                    self.last_write_at = Some(now);
+                    shard.handle_verified_request(now, id, frame);
+                }
                 _ => shard.handle_verified_request(now, id, frame),
             }
         }
@@ -152,7 +159,7 @@ impl ShardTask {
         self.last_link_id = self.last_link_id.successor();
         let scope = StageScope::for_replica(self.key.volume, self.monitor.directory.id);
         let timer = LinkTimer::for_replica(&self.context, scope);
-        let entry = LinkEntry { link, timer, close_deadline: None };
+        let entry = LinkEntry { link, timer, last_write_at: None, close_deadline: None };
         self.links.insert(self.last_link_id, entry);
         self.shard.handle_space_change(now);
         self.shard.handle_request(now, self.last_link_id, frame);
@@ -168,13 +175,14 @@ impl ShardTask {
     }
 
     fn update_subtasks(&mut self, now: Instant) {
-        let Some(is_offloaded) = self.offload_policy.poll_decision(now, &self.context) else {
+        let Some(is_saturated) = self.offload_policy.poll_decision(now, &self.context) else {
             return;
         };
-        self.disk_queue.set_offloaded(&self.context, is_offloaded);
+        let mut is_offloaded = false;
         for entry in self.links.values_mut().filter(|entry| entry.close_deadline.is_none()) {
-            entry.link.set_offloaded(is_offloaded);
+            is_offloaded |= entry.link.set_offloaded(is_saturated);
         }
+        self.disk_queue.set_offloaded(&self.context, is_offloaded);
     }
 
     fn receive_requests(&mut self) {
@@ -235,6 +243,15 @@ impl ShardTask {
             link.flush();
             close_deadline.is_none_or(|deadline| now < deadline && link.has_queued_bytes(1))
         });
+    }
+
+    /// Returns `None` if a response may be waiting for the writeback, or if no further write is expected.
+    fn find_writeback_deadline(&self, now: Instant) -> Option<Instant> {
+        let LinkEntry { timer, last_write_at, .. } = self.links.values().next_back()?;
+        let is_awaited = timer.has_unanswered_write()
+            || (timer.has_unanswered_sync() && !self.disk_queue.has_running_commit());
+        Some((*last_write_at)? + WRITEBACK_DEFERRAL)
+            .filter(|deadline| now < *deadline && !is_awaited)
     }
 
     fn schedule_next_turn(&self, now: Instant) -> Turn {
@@ -310,6 +327,7 @@ impl Task for ShardTask {
             self.execute_actions(now);
         }
         self.send_responses(now);
+        self.disk_queue.defer_writeback(self.find_writeback_deadline(now));
         self.disk_queue.finish_turn();
         self.schedule_next_turn(now)
     }
