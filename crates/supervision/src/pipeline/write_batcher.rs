@@ -3,21 +3,30 @@
 //! One rule holds at every rate. A client that keeps its queue full sends as fast as it gets replies,
 //! so its writes leave at once and its event loops poll. Any other client has its own rate, so its
 //! writes wait for the replies to the previous batch, which saves CPU time. While such a client sends
-//! only writes, they wait in its socket or ring, where they wake no thread. See `journal/wake-ups.md`.
+//! only writes, they wait in its socket or ring, where they wake no thread. If several connections
+//! have frequent writes, their batches leave together, at the ticks of a [`BatchClock`].
+//! See `journal/wake-ups.md`.
 
+mod batch_clock;
 mod client_queue;
 
 use std::time::{Duration, Instant};
 
+pub use self::batch_clock::BatchClock;
+use self::batch_clock::ClockMember;
 use self::client_queue::ClientQueue;
 
 /// The longest time between two batches.
 const MAX_BATCH_INTERVAL: Duration = Duration::from_micros(400);
-/// A batch of this size leaves at once. A larger one saves little more, and would not fit in the default
-/// buffer of a Unix socket.
-const MAX_BATCH_BYTES: u64 = 128 << 10;
+/// The interval shrinks to keep this size. A larger batch saves little more.
+const TARGET_BATCH_BYTES: u64 = 128 << 10;
+/// A batch of this size leaves at once. The default buffer of a Unix socket holds 152 to 224 KiB of writes, so
+/// the client may have been blocked.
+const MAX_BATCH_BYTES: u64 = 148 << 10;
 /// The rate is evaluated once in this time.
 const RATE_WINDOW_DURATION: Duration = Duration::from_millis(4);
+/// Another connection counts as a frequent writer for this long.
+const PEER_LIFETIME: Duration = Duration::from_millis(20);
 /// With fewer requests in one interval, a pause of the input costs more system calls than it saves.
 const MIN_PAUSED_REQUEST_COUNT: u32 = 2;
 /// The input is not paused for this long after an urgent request, since a pause would delay the next one.
@@ -31,7 +40,12 @@ pub struct WriteBatcher {
     /// The previous window had [`MIN_PAUSED_REQUEST_COUNT`] requests for each `interval`.
     has_frequent_requests: bool,
     urgent_until: Instant,
-    dispatched_at: Instant,
+    clock: ClockMember,
+    /// The previous window had frequent writes, on another connection too.
+    has_peers: bool,
+    /// A pause after a batch of [`MAX_BATCH_BYTES`] could limit the client's rate, and so the next interval.
+    was_batch_full: bool,
+    hold_end: Instant,
     batch: Batch,
 }
 
@@ -56,14 +70,17 @@ impl RateWindow {
 }
 
 impl WriteBatcher {
-    pub fn new(now: Instant) -> Self {
+    pub fn new(now: Instant, clock: BatchClock) -> Self {
         Self {
             client_queue: ClientQueue::new(now),
             rate_window: RateWindow::new(now),
             interval: MAX_BATCH_INTERVAL,
             has_frequent_requests: false,
             urgent_until: now,
-            dispatched_at: now,
+            clock: ClockMember::new(now, clock),
+            has_peers: false,
+            was_batch_full: false,
+            hold_end: now,
             batch: Batch::default(),
         }
     }
@@ -85,10 +102,13 @@ impl WriteBatcher {
         let elapsed = now - self.rate_window.started_at;
         if elapsed >= RATE_WINDOW_DURATION {
             let window = std::mem::replace(&mut self.rate_window, RateWindow::new(now));
-            let batch_count = window.size_bytes.max(1) as f64 / MAX_BATCH_BYTES as f64;
+            let batch_count = window.size_bytes.max(1) as f64 / TARGET_BATCH_BYTES as f64;
             self.interval = elapsed.div_f64(batch_count).min(MAX_BATCH_INTERVAL);
             self.has_frequent_requests =
                 self.interval * window.request_count >= elapsed * MIN_PAUSED_REQUEST_COUNT;
+            self.has_peers = self.has_frequent_requests
+                && window.size_bytes > 0
+                && self.clock.report_frequent_writes(now, PEER_LIFETIME);
         }
         self.client_queue.record_depth(now, depth)
     }
@@ -102,32 +122,41 @@ impl WriteBatcher {
         if self.get_hold_end(now).is_some() {
             return false;
         }
-        if std::mem::take(&mut self.batch).has_urgent_request {
+        let batch = std::mem::take(&mut self.batch);
+        self.was_batch_full = batch.size_bytes >= MAX_BATCH_BYTES;
+        if batch.has_urgent_request {
             self.urgent_until = now + URGENT_PERIOD;
         }
-        self.dispatched_at = now;
+        let earliest_end = now + self.interval / 2;
+        self.hold_end = match self.hold_end + self.interval {
+            _ if self.has_peers => self.clock.find_next_tick(earliest_end, self.interval),
+            // A late timer must not enlarge the next batch.
+            end if self.hold_end <= now && end >= earliest_end => end,
+            _ => now + self.interval,
+        };
         true
     }
 
     #[inline]
     pub fn get_deadline(&self) -> Option<Instant> {
-        (self.batch.request_count > 0).then(|| self.dispatched_at + self.interval)
+        (self.batch.request_count > 0).then_some(self.hold_end)
     }
 
     /// Until this time, or the next reply, the frontend should take no request from the client.
     #[inline]
     pub fn get_input_pause_end(&self, now: Instant) -> Option<Instant> {
-        self.get_hold_end(now).filter(|_| self.has_frequent_requests && self.urgent_until <= now)
+        let may_pause =
+            self.has_frequent_requests && !self.was_batch_full && self.urgent_until <= now;
+        self.get_hold_end(now).filter(|_| may_pause)
     }
 
     /// Writes wait only while earlier requests are in flight.
     fn get_hold_end(&self, now: Instant) -> Option<Instant> {
-        let hold_end = self.dispatched_at + self.interval;
-        let is_holding = now < hold_end
+        let is_holding = now < self.hold_end
             && self.client_queue.get_depth() > self.batch.request_count
             && self.batch.size_bytes < MAX_BATCH_BYTES
             && !(self.client_queue.is_full() || self.batch.has_urgent_request);
-        is_holding.then_some(hold_end)
+        is_holding.then_some(self.hold_end)
     }
 }
 
