@@ -25,7 +25,9 @@ MAX_IDLE_S = 10
 LIGHT_LOAD = "--rate 2000 --flush-rate 100"
 CASE_HELP = """80k (a rate with 500 flushes/s), 15x2000 (volumes and their rate), qd64 (a closed loop),
 read64, mixed64, commit, fio64, burst (after idle time), tenants (14 light volumes beside a closed loop)
-or idle. The suffix /1 selects one shard, /v vhost-user-blk, and /z zipf addresses."""
+or idle. The suffixes /1 and /2 select a shard count, /v vhost-user-blk, /z zipf addresses, /m four
+connections and /l requests of 256 KiB. A case that ends in `:a=1,b=2` runs only on the last
+executable, with those switches."""
 
 
 class Cluster:
@@ -57,10 +59,10 @@ class Cluster:
 
     def find_or_create_volume(self, name: str, size_mib: int, suffixes: list[str]) -> str:
         """Returns the arguments of `pipevol bench` for a volume that was filled."""
-        suffixes = [suffix for suffix in suffixes if suffix != "z"]
+        suffixes = [suffix for suffix in suffixes if suffix not in "zml"]
         name = "-".join([name, *suffixes])
         if name not in self.uris:
-            shards = "--shards 1" if "1" in suffixes else ""
+            shards = "".join(f"--shards {suffix}" for suffix in suffixes if suffix.isdigit())
             frontend = "--frontend vhost-user-blk" if "v" in suffixes else ""
             self.run_command(f"volume create {name} --size {size_mib}M {shards}")
             self.uris[name] = self.run_command(f"volume attach {name} {frontend}")
@@ -97,7 +99,8 @@ class Cluster:
             return list_light_commands(int(count), f"--rate {rate} --flush-rate 100")
         volume = self.find_or_create_volume("main", self.size_mib, suffixes)
         self.age_volume(volume)
-        bench = f"{self.client} {volume} {timing}"
+        bench = f"{self.client} {volume} {timing}" + " --connections 4" * ("m" in suffixes)
+        bench += " --request-size 256K" * ("l" in suffixes)
         if name.startswith("fio"):
             return [
                 (
@@ -197,10 +200,9 @@ def run_trial(cluster: Cluster, case: str, options: argparse.Namespace) -> str:
     switch_rate = sum(values[2] for values in rates.values())
     result = f"{format_reports(case, reports)} c{cores:.2f}({controller_cores:.2f})"
     result += f" {switch_rate / 1000:.0f}kcs" + f" stolen{stolen_cores:.1f}" * (stolen_cores >= 0.1)
-    for (node, name), (running_ns, queued_ns, slice_count) in sorted(rates.items()):
-        if options.threads and running_ns > 1e7:
-            result += f"\n  {node} {name}: {running_ns / 1e7:.0f}%, queued {queued_ns / 1e7:.0f}%"
-            result += f", {slice_count:.0f} slices/s"
+    for node in ("controller-1", "replica-1") if options.threads else ():
+        loads = (values[0] / 1e7 for key, values in rates.items() if key[0] == node)
+        result += f" {node[0]}:" + ",".join(f"{load:.0f}" for load in loads if load >= 3)
     return result
 
 
@@ -213,15 +215,16 @@ def main() -> None:
     parser.add_argument("--size-mib", type=int, default=1024)
     parser.add_argument("--duration", type=int, default=3, help="seconds for each trial")
     parser.add_argument("--rounds", type=int, default=1)
-    parser.add_argument("--threads", action="store_true", help="print each busy thread")
+    parser.add_argument("--threads", action="store_true", help="print each busy thread's load")
     parser.add_argument("--command", help="runs during each trial, with {pids} replaced")
     options = parser.parse_args()
     with contextlib.ExitStack() as stack:
         clusters = [stack.enter_context(start_cluster(e, options)) for e in options.executables]
         variants = [(f"#{index}", cluster, "") for index, cluster in enumerate(clusters[:-1])]
         variants += [(name, clusters[-1], name) for name in options.switches.split() or ["new"]]
-        for case in options.cases.split() * options.rounds:
-            for name, cluster, switches in variants:
+        for entry in options.cases.split() * options.rounds:
+            case, separator, own = entry.partition(":")
+            for name, cluster, switches in [(own, clusters[-1], own)] if separator else variants:
                 cluster.switch_file.write_text(switches)
                 print(case, name, run_trial(cluster, case, options), flush=True)
 

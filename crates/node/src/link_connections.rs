@@ -12,6 +12,9 @@ use tokio::sync::OwnedSemaphorePermit;
 
 /// With fewer data blocks between two calls of `set_offloaded`, a connection is not worth a task.
 const MIN_OFFLOADED_BLOCK_COUNT: u64 = 128;
+/// The same for the mean of its reads and sends, because each would also cost a wake-up. The batches of a
+/// saturated task grow until they reach this, unless its client has few requests in flight.
+const MIN_OFFLOADED_BATCH_BLOCK_COUNT: u64 = 16;
 /// The data frames of one turn share a channel, and so one system call, up to this many blocks.
 const MAX_BATCH_BLOCK_COUNT: u64 = 48;
 
@@ -36,8 +39,8 @@ pub struct LinkConnections<S, R> {
     connections: Vec<LinkConnection<S, R>>,
     /// The connection of this turn's latest data frames, and their block count.
     batch: Option<(ConnectionId, u64)>,
-    /// The data blocks of both directions, since the last `set_offloaded`.
-    block_count: u64,
+    /// Since the last `set_offloaded`.
+    traffic: Traffic,
     /// The owner offloads, and the link carries data.
     is_offloaded: bool,
     /// The errors of the connections that have closed since `channels` last had no event.
@@ -49,6 +52,25 @@ struct LinkConnection<S, R> {
     link: OffloadableLink<S, R>,
     /// Absent on the first connection.
     permit: Option<ChannelPermit>,
+}
+
+/// The data of both directions.
+#[derive(Default)]
+struct Traffic {
+    block_count: u64,
+    batch_count: u64,
+}
+
+impl Traffic {
+    fn record_batch(&mut self, block_count: u64) {
+        self.block_count += block_count;
+        self.batch_count += u64::from(block_count > 0);
+    }
+
+    fn is_worth_offloading(&self) -> bool {
+        self.block_count
+            >= MIN_OFFLOADED_BLOCK_COUNT.max(MIN_OFFLOADED_BATCH_BLOCK_COUNT * self.batch_count)
+    }
 }
 
 fn count_blocks(message: &mut impl Message) -> u64 {
@@ -69,7 +91,7 @@ impl<S: SentMessage, R: ReceivedMessage> LinkConnections<S, R> {
             channels,
             connections: vec![LinkConnection { id: ConnectionId::FIRST, link, permit: None }],
             batch: None,
-            block_count: 0,
+            traffic: Traffic::default(),
             is_offloaded: false,
             errors: Vec::new(),
         }
@@ -96,10 +118,9 @@ impl<S: SentMessage, R: ReceivedMessage> LinkConnections<S, R> {
     /// Call it with each decision of a [`pipevol_io::OffloadPolicy`], before `receive`. Returns whether the
     /// link has subtasks until the next call.
     pub fn set_offloaded(&mut self, is_offloaded: bool) -> bool {
-        let block_count = std::mem::take(&mut self.block_count);
+        let traffic = std::mem::take(&mut self.traffic);
         // A pause does not end the subtasks, because a backlog follows it.
-        let starts_offloading =
-            is_offloaded && !self.is_offloaded && block_count >= MIN_OFFLOADED_BLOCK_COUNT;
+        let starts_offloading = is_offloaded && !self.is_offloaded && traffic.is_worth_offloading();
         if starts_offloading {
             tracing::debug!("a link starts to offload");
         }
@@ -143,7 +164,7 @@ impl<S: SentMessage, R: ReceivedMessage> LinkConnections<S, R> {
             }
             Ok(())
         });
-        self.block_count += block_count;
+        self.traffic.record_batch(block_count);
     }
 
     /// Returns the next frame in the sender's order.
@@ -175,7 +196,7 @@ impl<S: SentMessage, R: ReceivedMessage> LinkConnections<S, R> {
         let id = self.channels.route_frame(&mut frame, get_rank);
         if block_count > 0 {
             self.batch = Some((id, block_count + batch.map_or(0, |(_, count)| count)));
-            self.block_count += block_count;
+            self.traffic.block_count += block_count;
         }
         self.queue_on_connection(id, frame);
     }
@@ -188,7 +209,7 @@ impl<S: SentMessage, R: ReceivedMessage> LinkConnections<S, R> {
 
     /// Makes at most one bounded write on each connection. The owner must yield if it returns true.
     pub fn send_batch(&mut self) -> bool {
-        self.batch = None;
+        self.traffic.batch_count += u64::from(self.batch.take().is_some());
         let mut can_send_more = false;
         self.visit_connections(|_, entry| {
             entry.link.send_batch().map(|can_send| can_send_more |= can_send)

@@ -40,7 +40,7 @@ const MIXED_LIMITS: Limits = Limits { packing_load: 200, shedding_load: 300, pea
 /// A volume is light up to this load, summed over all loops.
 const MAX_LIGHT_LOAD: Load = 500;
 /// It is heavy above this one.
-const MIN_HEAVY_LOAD: Load = 1500;
+const MIN_HEAVY_LOAD: Load = 1250;
 /// Up to this load, such as that of their pings, other volumes do not make a loop shared.
 const NEGLIGIBLE_LOAD: Load = 40;
 /// A task moves between two busy loops only if the load beside it falls by this much.
@@ -131,6 +131,16 @@ impl Balancer {
         self.volume_loads.get(&volume).is_none_or(|load| *load <= MAX_LIGHT_LOAD)
     }
 
+    fn is_heavy(&self, volume: VolumeId) -> bool {
+        self.volume_loads.get(&volume).is_some_and(|load| *load > MIN_HEAVY_LOAD)
+    }
+
+    /// The highest load that a heavy volume puts on one loop.
+    pub fn get_heavy_load(&self, LoopIndex(index): LoopIndex) -> Load {
+        let heavy = self.loops[index].volumes.iter().filter(|entry| self.is_heavy(entry.volume));
+        heavy.map(|entry| entry.load).max().unwrap_or(0)
+    }
+
     pub fn has_light_volumes(&self) -> bool {
         let light = self.volume_loads.iter().filter(|(volume, _)| self.is_light(**volume));
         has_several_loads(light.map(|(_, load)| *load))
@@ -145,9 +155,7 @@ impl Balancer {
             LIGHT_VOLUMES_LIMITS
         } else if foreign_load > NEGLIGIBLE_LOAD {
             MIXED_LIMITS
-        } else if load.may_poll
-            || self.volume_loads.get(&volume).is_some_and(|load| *load > MIN_HEAVY_LOAD)
-        {
+        } else if load.may_poll || self.is_heavy(volume) {
             HEAVY_VOLUME_LIMITS
         } else {
             ONE_VOLUME_LIMITS
@@ -167,9 +175,12 @@ impl Balancer {
         index.expect("a pool has at least one loop")
     }
 
-    /// The loop for a new task of `volume`.
-    pub fn select_loop(&self, volume: VolumeId) -> LoopIndex {
-        LoopIndex(self.select_destination(VolumeLoad { volume, load: 0 }))
+    /// Returns the loop for a new task of `volume`, and adds the task's expected `load` to it.
+    pub fn place_task(&mut self, volume: VolumeId, load: Load) -> LoopIndex {
+        let added = VolumeLoad { volume, load };
+        let index = self.select_destination(added);
+        self.loops[index].add_load(added);
+        LoopIndex(index)
     }
 
     /// The tasks of a light volume move together. The heaviest group is first.
@@ -291,7 +302,7 @@ mod tests {
     #[test]
     fn heavy_volume_spreads_at_a_lower_load() {
         let list_moves = |load| list_moves(0, &[&[(1, 450), (1, 350)], &[(1, load)], &[]]);
-        assert_eq!([600, 800].map(list_moves), [vec![], vec![(1, 2)]]);
+        assert_eq!([400, 800].map(list_moves), [vec![], vec![(1, 2)]]);
     }
 
     #[test]
@@ -303,6 +314,12 @@ mod tests {
             balancer.plan_moves(LoopIndex(0), build_tasks(&pairs), true).len()
         };
         assert_eq!([false, true].map(count_moves), [0, 1]);
+    }
+
+    #[test]
+    fn subtasks_that_start_together_get_a_loop_each() {
+        let mut balancer = build_balancer(&[&[(1, 900)], &[], &[], &[]]);
+        assert_eq!([(); 3].map(|()| balancer.place_task(VolumeId(1), 400).0), [1, 2, 3]);
     }
 
     #[test]

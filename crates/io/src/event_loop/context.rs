@@ -10,11 +10,14 @@ use std::time::{Duration, Instant};
 use mio::Interest;
 use pipevol_protocol::{Stage, StageScope, VolumeId};
 
-use super::balancer::LoopLoad;
+use super::balancer::{Load, LoopLoad};
 use super::pool::{DedicatedLoop, LoopIndex, Loops, TaskId};
 use super::sources::{Registration, Sources};
 use super::{Mailbox, Task};
 use crate::LatencyRecorder;
+
+/// A subtask starts because its owner is saturated, so it must not wait for a measurement to get a loop.
+const EXPECTED_SUBTASK_LOAD: Load = 400;
 
 /// Identifies one task.
 #[derive(Clone)]
@@ -95,7 +98,11 @@ impl Context {
         &self,
         create_task: impl FnOnce(&Context) -> io::Result<T>,
     ) -> io::Result<Mailbox<T::Message>> {
-        self.handle.loops.spawn_task(self.handle.family.clone(), |context, _| create_task(context))
+        self.handle.loops.spawn_task(
+            self.handle.family.clone(),
+            EXPECTED_SUBTASK_LOAD,
+            |context, _| create_task(context),
+        )
     }
 
     /// The time in the finished turns of this task and its subtasks.

@@ -28,6 +28,10 @@ const MIN_LONG_POLL_LOOP_COUNT: usize = 4;
 /// A loop does not poll after a wait of this many poll durations.
 const MAX_WAIT_FACTOR: u32 = 3;
 
+/// A loop with this load from a heavy volume polls for any client. Its pauses are hardly longer than the
+/// wake-ups that would end them, which the volume's other loops would have to pay for.
+const MIN_HEAVY_POLL_LOAD: Load = 450;
+
 /// A longer yield gave away a time slice.
 const MAX_YIELD_DURATION: Duration = Duration::from_micros(1500);
 /// Such yields may take one part in this many of the time, after an initial allowance.
@@ -51,6 +55,7 @@ pub(super) struct PollingPolicy {
     is_contended: bool,
     /// The loop serves several volumes.
     is_shared: bool,
+    is_heavy: bool,
     /// The end of the last sleep or yield.
     running_since: Instant,
     poll_duration: Duration,
@@ -69,6 +74,7 @@ impl PollingPolicy {
             contention_meter: ContentionMeter::new(now),
             is_contended: false,
             is_shared: false,
+            is_heavy: false,
             running_since: now,
             poll_duration: POLL_DURATION,
             allowed_until: now,
@@ -83,6 +89,7 @@ impl PollingPolicy {
         self.is_contended =
             balancer.has_light_volumes() && self.contention_meter.detect_contention(now);
         self.is_shared = load.is_shared();
+        self.is_heavy = balancer.get_heavy_load(index) >= MIN_HEAVY_POLL_LOAD;
         self.is_within_budget =
             self.budget.charge_polling(now, std::mem::take(&mut self.uncharged_duration));
         let is_long = !self.is_shared
@@ -122,7 +129,7 @@ impl PollingPolicy {
     /// Returns `None` if the loop should sleep at once.
     pub fn get_poll_deadline(&self, now: Instant) -> Option<Instant> {
         let is_frequent = self.last_wait < MAX_WAIT_FACTOR * self.poll_duration;
-        let is_polling = self.is_polling_allowed(now)
+        let is_polling = (self.is_heavy || self.is_polling_allowed(now))
             && is_frequent
             && self.is_within_budget
             && !self.is_contended
@@ -145,7 +152,11 @@ impl PollingPolicy {
 
 #[cfg(test)]
 mod tests {
+    use pipevol_protocol::VolumeId;
+
     use super::*;
+    use crate::event_loop::balancer::{LoopLoad, TaskLoad};
+    use crate::event_loop::pool::TaskId;
 
     fn create_policy(now: Instant) -> PollingPolicy {
         PollingPolicy::new(now, Arc::new(PollingBudget::new(now, 1)))
@@ -181,6 +192,20 @@ mod tests {
         assert_eq!(policy.get_poll_deadline(later), None);
         policy.allow_polling(later);
         assert!(policy.get_poll_deadline(later).is_some());
+    }
+
+    #[test]
+    fn only_a_busy_loop_of_a_heavy_volume_polls_without_permission() {
+        let is_polling = |loads: [Load; 2]| {
+            let now = Instant::now();
+            let build_load =
+                |load| LoopLoad::new(&[TaskLoad { id: TaskId(1), volume: VolumeId(1), load }]);
+            let mut policy = create_policy(now);
+            policy.record_wait(now, POLL_DURATION);
+            policy.record_load(now, LoopIndex(0), &Balancer::new(loads.map(build_load).into()));
+            policy.get_poll_deadline(now).is_some()
+        };
+        assert_eq!([[600, 900], [600, 400], [400, 900]].map(is_polling), [true, false, false]);
     }
 
     #[test]

@@ -9,7 +9,7 @@ use std::time::Instant;
 
 use pipevol_protocol::{VolumeId, define_counter};
 
-use super::balancer::{Balancer, LoopLoad};
+use super::balancer::{Balancer, Load, LoopLoad};
 use super::context::TaskFamily;
 use super::load_meter::PublishedLoad;
 use super::mailbox::{Receiver, TaskWithReceiver};
@@ -75,7 +75,7 @@ impl EventLoopPool {
         volume: VolumeId,
         create_task: impl FnOnce(&Context, &Mailbox<T::Message>) -> io::Result<T>,
     ) -> io::Result<Mailbox<T::Message>> {
-        self.0.spawn_task(TaskFamily::new(volume), create_task)
+        self.0.spawn_task(TaskFamily::new(volume), 0, create_task)
     }
 }
 
@@ -102,7 +102,7 @@ impl DedicatedLoop {
         &self,
         create_task: impl FnOnce(&Context) -> io::Result<T>,
     ) -> io::Result<Mailbox<T::Message>> {
-        self.0.spawn_task(TaskFamily::new(VolumeId(0)), |context, _| create_task(context))
+        self.0.spawn_task(TaskFamily::new(VolumeId(0)), 0, |context, _| create_task(context))
     }
 
     /// Makes the loop drop its tasks and end its thread.
@@ -181,11 +181,17 @@ impl Loops {
     pub fn spawn_task<T: Task>(
         self: &Arc<Self>,
         family: Arc<TaskFamily>,
+        expected_load: Load,
         create_task: impl FnOnce(&Context, &Mailbox<T::Message>) -> io::Result<T>,
     ) -> io::Result<Mailbox<T::Message>> {
         let volume = family.volume;
-        let index = Balancer::new(self.list_loads(Instant::now())).select_loop(volume);
+        let now = Instant::now();
+        let mut balancer = Balancer::new(self.list_loads(now));
+        let index = balancer.place_task(volume, expected_load);
         self.start_thread(index)?;
+        if expected_load > 0 {
+            self.get_loop(index).load.set_load(now, balancer.loops.swap_remove(index.0));
+        }
         let id = TaskId(self.next_task_id.fetch_add(1, Ordering::Relaxed));
         let context = Context::new(self.clone(), id, index, family);
         let receiver = Receiver::new(context.get_waker().clone());
