@@ -124,19 +124,25 @@ fn killed_member_costs_50_ms_and_paused_member_100_ms() -> CheckResult {
 
 #[test]
 fn member_that_is_somewhat_slower_than_its_loaded_peers_is_not_evicted() -> CheckResult {
-    let mut simulation = start_used_volume(ClusterConfig::default())?;
-    // As on nodes whose event loops have long queues, each answers once in a round.
-    for _ in 0..20 {
-        REPLICAS.into_iter().for_each(|node| simulation.cluster.pause_node(node));
-        simulation.submit_request(build_write(0));
-        for (node, delay_ms) in REPLICAS.into_iter().zip([10, 350, 300]) {
-            simulation.run_for(delay_ms * MILLISECOND)?;
-            simulation.cluster.start_node(node);
+    // The last replica runs for 0.1 ms in each round, so a step of the scrub would take it over 5 s.
+    let shard_limits = ShardLimits { scrub_interval: 1000 * SECOND, ..Default::default() };
+    for seed in 0..10 {
+        let mut simulation =
+            start_used_volume(ClusterConfig { seed, shard_limits, ..Default::default() })?;
+        // As on nodes whose event loops have long queues, each answers once in a round.
+        for _ in 0..20 {
+            REPLICAS.into_iter().for_each(|node| simulation.cluster.pause_node(node));
+            simulation.submit_request(build_write(0));
+            for (node, delay_ms) in REPLICAS.into_iter().zip([10, 350, 300]) {
+                simulation.run_for(delay_ms * MILLISECOND)?;
+                simulation.cluster.start_node(node);
+            }
+            simulation.wait_for_replies()?;
         }
-        simulation.wait_for_replies()?;
+        assert_eq!(simulation.get_eviction_count(), 0, "seed {seed}");
+        simulation.check_recovery()?;
     }
-    assert_eq!(simulation.get_eviction_count(), 0);
-    simulation.check_recovery()
+    Ok(())
 }
 
 #[test]
