@@ -106,7 +106,8 @@ def describe_events(events: list[dict[str, Any]]) -> str:
         degraded_s += (was_degraded - (missing_counts[event["volume"]] > 0)) * event["time_ms"] / 1000
     degraded_s += sum(count > 0 for count in missing_counts.values()) * time.time()
     kinds = collections.Counter(event["kind"] for event in events)
-    return f"evictions {kinds['replica_evicted']}, rebuilds {kinds['rebuild_started']}, degraded {degraded_s:.1f} s"
+    times = {event["time_ms"] // 500 for event in events if event["kind"] == "replica_evicted"}
+    return f"{len(times)} incidents, evictions {kinds['replica_evicted']}, rebuilds {kinds['rebuild_started']}, degraded {degraded_s:.1f} s"
 
 
 def run_case(options: argparse.Namespace, binary: str, case: str) -> None:

@@ -1,6 +1,6 @@
 //! Executes the volume controller's commands on one shard.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use pipevol_protocol::{
     BLOCK_LIMIT, CatalogChange, DiskId, IntentAction, Mutation, Position, Request, Sequence,
@@ -189,8 +189,10 @@ impl ShardController {
         self.drop_failed_learners(now);
         let Some(index) = self.replicas.find_by_disk(disk) else { return };
         let peer = &mut self.replicas.peers[index];
-        if let Some(link) = &peer.link {
+        if let Some(link) = &mut peer.link {
             peer.role = Role::Promoting;
+            // Its lag as a target or a learner says nothing about the members' noise.
+            link.latency.latencies.peak = Duration::ZERO;
             // A recovery of old metadata takes a store with a removal notice for one that has not joined since.
             if peer.learner.take().is_some() {
                 self.replicas.outbox.send_record_copy(link.id, &self.record_copy);

@@ -18,6 +18,8 @@ const MIN_LATE_PING: Duration = Duration::from_millis(5);
 const LATE_PING_FACTOR: u32 = 3;
 /// A replica that requests have awaited for this long is pinged and checked at short intervals.
 pub(super) const AWAITED_THRESHOLD: Duration = Duration::from_millis(10);
+/// Earlier peaks raise no limit above 1 s.
+const MAX_PEAK: Duration = Duration::from_millis(250);
 const PEAK_HALF_LIFE: Duration = Duration::from_secs(10);
 /// The resolution of a [`Lag`], and a bound on its memory.
 const MIN_MARK_INTERVAL: Duration = Duration::from_millis(10);
@@ -162,8 +164,7 @@ impl ExcessLatency {
     }
 
     pub fn record_peak(&mut self, delay: Duration) {
-        self.latencies.peak =
-            self.latencies.peak.max(delay.min(SLOW_TIMEOUT / PEER_LATENCY_FACTOR));
+        self.latencies.peak = self.latencies.peak.max(delay.min(MAX_PEAK));
     }
 
     pub fn decay_peak(&mut self, elapsed: Duration) {
@@ -209,11 +210,11 @@ impl ExcessLatency {
         let exceeds =
             |excess, limit: Duration, latency| excess >= limit.max(PEER_LATENCY_FACTOR * latency);
         // The latency of the others' last write is current only while they have completed one that it has not.
-        let peer_latency =
-            reference.ping.max(write_start.map_or(Duration::ZERO, |_| reference.write));
+        let write_latency = write_start.map_or(Duration::ZERO, |_| reference.write);
+        let peer_latency = reference.peak.max(reference.ping).max(write_latency);
         // A replica that only waits for its disk answers this ping.
-        self.is_silent = pending_ping >= AWAITED_THRESHOLD
-            && exceeds(silence, SILENCE_TIMEOUT, reference.peak.max(peer_latency));
+        self.is_silent =
+            pending_ping >= AWAITED_THRESHOLD && exceeds(silence, SILENCE_TIMEOUT, peer_latency);
         // Until its first answer, the length of a link is unknown.
         let is_tolerated = input.tolerates_short_silence || input.min_round_trip.is_none();
         let symptoms = [
@@ -222,7 +223,7 @@ impl ExcessLatency {
                 Symptom::LatePing,
                 exceeds(measure(self.ping_awaited_since), SLOW_TIMEOUT, peer_latency),
             ),
-            (Symptom::WriteStall, exceeds(write_stall, SLOW_TIMEOUT, reference.write)),
+            (Symptom::WriteStall, exceeds(write_stall, SLOW_TIMEOUT, peer_latency)),
             (Symptom::SlowLink, self.has_slow_link),
             (Symptom::WriteBacklog, exceeds(write, BACKLOG_TIMEOUT, reference.write)),
             (

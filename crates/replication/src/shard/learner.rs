@@ -133,7 +133,7 @@ impl ShardController {
         if has_damage {
             return self.fail_link(now, index, Failure::MissedRepair);
         }
-        tracing::debug!("slow member becomes a learner");
+        tracing::debug!(symptom = ?link.latency.symptom, "slow member becomes a learner");
         let ExcessLatency { late_pings_since, excess, .. } = link.latency;
         history.is_outpaced = excess.silence < SILENCE_TIMEOUT / 2
             && late_pings_since.is_some_and(|since| since + MAX_LATE_PINGS_DURATION <= now);

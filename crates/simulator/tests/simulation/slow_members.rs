@@ -183,6 +183,33 @@ fn stall_of_50_ms_each_second_evicts_nobody() -> CheckResult {
 }
 
 #[test]
+fn silence_limit_rises_while_every_member_has_long_pauses() -> CheckResult {
+    let mut simulation = start_volume(ClusterConfig::default())?;
+    REPLICAS.into_iter().for_each(|node| simulation.cluster.pause_node(node));
+    run_load(&mut simulation, 200 * MILLISECOND)?;
+    simulation.start_nodes(&REPLICAS);
+    run_load(&mut simulation, SECOND)?;
+    run_pause(&mut simulation, 500 * MILLISECOND)?;
+    assert_eq!(simulation.get_eviction_count(), 0);
+    simulation.run_for(60 * SECOND)?;
+    run_load(&mut simulation, SECOND)?;
+    simulation.cluster.pause_node(REPLICAS[1]);
+    assert!(run_load(&mut simulation, SECOND)?.get_longest() <= 100 * MILLISECOND);
+    Ok(())
+}
+
+#[test]
+fn paused_member_costs_100_ms_just_after_another_has_joined_again() -> CheckResult {
+    let mut simulation = start_volume(ClusterConfig::default())?;
+    run_pause(&mut simulation, SECOND)?;
+    assert_members(&simulation, &REPLICAS);
+    simulation.cluster.pause_node(REPLICAS[1]);
+    let longest = run_load(&mut simulation, SECOND)?.get_longest();
+    assert!(longest <= 100 * MILLISECOND, "a request took {longest:?}");
+    Ok(())
+}
+
+#[test]
 fn second_slow_member_stays_until_the_learner_has_joined() -> CheckResult {
     let mut simulation = start_volume(ClusterConfig::default())?;
     simulation.cluster.pause_node(SLOW_NODE);
