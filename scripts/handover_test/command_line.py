@@ -7,11 +7,12 @@ import harness
 from harness.guest_machine import GUEST_PROGRAMS, KERNEL_OPTION, find_missing_kernel
 from harness.options import add_option, exit_unless_installed, parse_count
 
-from . import guest, migration, server
+from . import guest, migration, server, services
 
 SCENARIOS = {
     "server": server.run_scenario,
     "guest": guest.run_scenario,
+    "systemd": services.run_scenario,
     "migration": migration.run_guest_scenario,
     "move": migration.run_move_scenario,
 }
@@ -53,8 +54,10 @@ def parse_options() -> argparse.Namespace:
         add_option(parser, *definition)
     options = parser.parse_args()
     packages = {"fio": "fio"}
-    if options.scenario in ("guest", "migration"):
+    if options.scenario in ("guest", "systemd", "migration"):
         packages |= GUEST_PROGRAMS | {"nbd-client": "nbd-client"}
         packages |= find_missing_kernel(options.kernel)
+    if options.scenario == "systemd":
+        packages |= {"systemctl": "systemd"}
     exit_unless_installed(parser, packages)
     return options

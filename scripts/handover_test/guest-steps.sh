@@ -45,3 +45,84 @@ stop_fio() {
     tr ';' '|' < "/tmp/$1.output"
     ! dmesg | grep -E 'I/O error|is not a head'
 }
+
+# systemd must have the process id 1, so it gets its own namespace.
+start_systemd() {
+    mkdir -p /usr/bin /var/lib/pipevol /var/tmp /run /dev/shm
+    mv /usr/sbin/pipevol /usr/bin
+    mount -t tmpfs tmpfs /run
+    mount -t tmpfs tmpfs /dev/shm
+    mount -t cgroup2 cgroup2 /sys/fs/cgroup
+    ifconfig lo up
+    printf 'root:x:0:0::/:/bin/sh\npipevol:x:900:900::/var/lib/pipevol:/bin/sh\n' > /etc/passwd
+    printf 'root:x:0:\npipevol:x:900:\n' > /etc/group
+    chown pipevol: /var/lib/pipevol
+    cd /etc/systemd/system
+    for target in default basic sysinit; do printf '[Unit]\nDefaultDependencies=no\n' > $target.target; done
+    mkdir pipevol@.service.d
+    printf '[Service]\nStandardOutput=append:/var/%%i.log\n' > pipevol@.service.d/log.conf
+    container=test /usr/sbin/unshare -pf --mount-proc /usr/sbin/systemd < /dev/null > /dev/console 2>&1 &
+    until [ -e /run/systemd/private ]; do sleep 1; done
+}
+
+# Runs a command in systemd's namespace.
+run_beside_systemd() {
+    nsenter -t "$(pidof systemd)" -p -m "$@"
+}
+
+run_as_pipevol() {
+    /usr/sbin/setpriv --reuid 900 --regid 900 --clear-groups env HOME=/var/lib/pipevol /usr/bin/pipevol "$@" > /dev/console
+}
+
+run_pipevol() {
+    /usr/bin/pipevol --config /var/lib/pipevol/client.toml "$@"
+}
+
+start_services() {
+    run_as_pipevol cluster init --host guest --ip 127.0.0.1
+    run_beside_systemd /usr/sbin/systemctl start pipevol@manager
+    until token=$(run_pipevol cluster token); do sleep 1; done
+    for role in replica controller; do
+        run_as_pipevol node join https://127.0.0.1:7400 --token "$token" --role $role --host guest --ip 127.0.0.1
+        run_beside_systemd /usr/sbin/systemctl start pipevol@$role
+    done
+    until [ "$(run_pipevol node list | grep -c ' up ')" = 3 ]; do sleep 1; done
+}
+
+connect_local_volume() {
+    modprobe nbd
+    until run_pipevol volume create db --size 32M --replicas 1 > /dev/console; do sleep 1; done
+    uri=$(run_pipevol volume attach db)
+    /usr/sbin/nbd-client -unix "${uri#*socket=}" /dev/nbd0 -name db > /dev/console
+}
+
+get_main_pid() {
+    run_beside_systemd /usr/sbin/systemctl show --value -p MainPID "pipevol@$1"
+}
+
+count_starts() {
+    grep -c 'daemon: starting' "/var/$1.log"
+}
+
+# The service of role $1 must start its executable once more, in the same process.
+reload_service() {
+    expected="$(get_main_pid "$1") $(($(count_starts "$1") + 1))"
+    run_beside_systemd /usr/sbin/systemctl reload "pipevol@$1"
+    [ "$(get_main_pid "$1") $(count_starts "$1")" = "$expected" ]
+    run_pipevol volume wait db > /dev/console
+}
+
+restart_cluster() {
+    expected="$(get_main_pid controller) $(($(count_starts controller) + 1))"
+    run_pipevol cluster restart --yes > /dev/console
+    [ "$(get_main_pid controller) $(count_starts controller)" = "$expected" ]
+}
+
+check_refused_reload() {
+    expected="$(get_main_pid controller) $(count_starts controller)"
+    sed -i '1i unknown_key = 1' /var/lib/pipevol/controller.toml
+    chown pipevol: /var/lib/pipevol/controller.toml
+    if run_beside_systemd /usr/sbin/systemctl reload pipevol@controller; then return 1; fi
+    grep -q 'continues, because .* fails its check' /var/controller.log
+    [ "$(get_main_pid controller) $(count_starts controller)" = "$expected" ]
+}
