@@ -64,6 +64,16 @@ def measure_steady_state(fleet, metrics):
     metrics["metrics_scrape_s"] = measure_duration(fleet.api.get_metrics_text)
 
 
+def restart_cluster(fleet, metrics):
+    """No tenant reconnects, so a closed connection is an error."""
+
+    def run_restart():
+        fleet.cluster.run_command("cluster", "restart", timeout_s=10 * fleet.options.timeout)
+
+    metrics["restart_s"] = measure_duration(run_restart)
+    fleet.load.run_bulk_sequence("write_one")
+
+
 def kill_leading_manager(fleet, metrics):
     fleet.cluster.kill_nodes(fleet.get_status()["leader"])
     metrics["api_outage_s"] = measure_duration(fleet.get_status)
@@ -164,6 +174,7 @@ def read_all_blocks(fleet, _metrics):
 PHASES = {
     "start": start_fleet,
     "steady-state": measure_steady_state,
+    "restart": restart_cluster,
     "kill-node": kill_replica_node,
     "kill-rack": kill_rack,
     "kill-manager": kill_leading_manager,
