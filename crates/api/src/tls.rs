@@ -9,7 +9,7 @@ use pipevol_files::read_text_file;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{ResolvesClientCert, Resumption};
 use rustls::crypto::CryptoProvider;
-use rustls::crypto::ring::cipher_suite;
+use rustls::crypto::ring::{cipher_suite, kx_group};
 use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
@@ -32,7 +32,10 @@ static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
         cipher_suite::TLS13_AES_128_GCM_SHA256,
         cipher_suite::TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256,
     ];
-    Arc::new(CryptoProvider { cipher_suites, ..build_ring_provider() })
+    // rustls prefers P-384 in any order. That takes most of a handshake's CPU time, and is stronger than the cipher
+    // and the certificates. A restarted controller makes about 100 handshakes while its clients wait.
+    let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1];
+    Arc::new(CryptoProvider { cipher_suites, kx_groups, ..build_ring_provider() })
 });
 
 #[expect(deprecated, reason = "ring has no post-quantum key exchange; see docs/security.md")]
