@@ -44,6 +44,9 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument(
         "--degraded", action="store_true", help="`migration` and `move` have a silent stale replica"
     )
+    parser.add_argument(
+        "--kill-qemu", action="store_true", help="`migration` also kills each QEMU in the middle"
+    )
     for definition in (
         ("--rounds", parse_count, 3, "repetitions of the command, or migrations there and back"),
         ("--rate", parse_count, 80_000, "writes/s of the busy volume of `server`"),

@@ -2,10 +2,12 @@
 
 import argparse
 import contextlib
+import itertools
 import json
 import signal
 import socket
 import time
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -44,7 +46,10 @@ def run_guest_scenario(cluster: TemporaryCluster, options: argparse.Namespace) -
     degrade_volumes(cluster, list(FRONTENDS), options)
     initramfs_path = build_initramfs(cluster.directory, options.kernel, STEPS_PATH, PROGRAMS)
 
-    def start_machine(index: int, stack: contextlib.ExitStack) -> tuple[Any, Path]:
+    indexes = itertools.count()
+
+    def start_machine(stack: contextlib.ExitStack) -> tuple[Any, Path]:
+        index = next(indexes)
         directory = cluster.directory / f"qemu-{index}"
         directory.mkdir()
         arguments = format_nbd_device(uris["nbd"]) + format_vhost_device(uris["vhost"])
@@ -53,16 +58,33 @@ def run_guest_scenario(cluster: TemporaryCluster, options: argparse.Namespace) -
         qemu = start_qemu(directory, options.kernel, initramfs_path, arguments, GUEST_MEMORY)
         return stack.enter_context(qemu), directory
 
+    def interrupt_migration(node: str, monitor_path: Path, victim: Any) -> None:
+        """Kills the QEMU of victim, or else the second one, while memory is being copied."""
+        for name in FRONTENDS:
+            uris[name] = attach_destination(cluster, name, node)
+        with contextlib.ExitStack() as stack:
+            second_guest, second_directory = start_machine(stack)
+            with start_migration(monitor_path, second_directory / "incoming") as query_state:
+                wait_until(lambda: query_state()["status"] == "active", "QEMU copies memory")
+                (victim or second_guest).qemu.process.kill()
+                if not victim:
+                    wait_until(lambda: query_state()["status"] == "failed", "the migration fails")
+
     with contextlib.ExitStack() as stack:
-        guest, directory = start_machine(0, stack)
+        guest, directory = start_machine(stack)
         guest.wait_for_boot()
         for disk in FRONTENDS:
             guest.run_step(f"start_fio {disk} {' '.join(FIO_ARGUMENTS)}")
         for index in range(1, 2 * options.rounds + 1):
             node = NODES[0 if options.control else index % 2]
+            if options.kill_qemu:
+                interrupt_migration(node, directory / "qmp", None)
+                for name in FRONTENDS:
+                    cluster.run_command("volume", "migrate", name, "--abort")
+                    guest.run_step(f"wait_for_writes {name}")
             for name in [] if options.control else FRONTENDS:
                 uris[name] = attach_destination(cluster, name, node)
-            next_guest, next_directory = start_machine(index, stack)
+            next_guest, next_directory = start_machine(stack)
             downtime_ms = migrate_guest(directory / "qmp", next_directory / "incoming")
             guest.qemu.stop()
             guest, directory = next_guest, next_directory
@@ -70,10 +92,15 @@ def run_guest_scenario(cluster: TemporaryCluster, options: argparse.Namespace) -
                 wait_for_move(cluster, name, node)
                 guest.run_step(f"wait_for_writes {name}")
             report_progress(f"migration {index} to {node}: QEMU's downtime was {downtime_ms} ms")
-        return {
-            DISKS[disk]: parse_guest_output(guest.run_step(f"stop_fio {disk}"))
-            for disk in FRONTENDS
-        }
+        outputs = {disk: guest.run_step(f"stop_fio {disk}") for disk in FRONTENDS}
+        if options.kill_qemu:
+            for disk in FRONTENDS:
+                guest.run_step(f"start_fio {disk} {' '.join(FIO_ARGUMENTS)}")
+            interrupt_migration(NODES[1], directory / "qmp", guest)
+            for name in FRONTENDS:
+                cluster.run_command("volume", "migrate", name, "--commit")
+                cluster.run_command("volume", "verify", name)
+    return {DISKS[disk]: parse_guest_output(output) for disk, output in outputs.items()}
 
 
 def run_move_scenario(cluster: TemporaryCluster, options: argparse.Namespace) -> dict[str, float]:
@@ -119,6 +146,16 @@ def wait_for_move(cluster: TemporaryCluster, name: str, node: str) -> None:
 
 def migrate_guest(monitor_path: Path, incoming_path: Path) -> int:
     """Returns the downtime in milliseconds."""
+    with start_migration(monitor_path, incoming_path) as query_state:
+        wait_until(lambda: query_state()["status"] in ("completed", "failed"), "QEMU is done", 300)
+        if (state := query_state())["status"] == "failed":
+            raise HarnessError(f"QEMU's migration has failed: {state}")
+    return int(state["downtime"])
+
+
+@contextlib.contextmanager
+def start_migration(monitor_path: Path, incoming_path: Path) -> Iterator[Callable[[], Any]]:
+    """Yields a function that returns the migration's state."""
     wait_until(incoming_path.exists, "the second QEMU listens")
     with socket.socket(socket.AF_UNIX) as monitor:
         monitor.settimeout(120)
@@ -134,12 +171,6 @@ def migrate_guest(monitor_path: Path, incoming_path: Path) -> int:
                     break
             raise HarnessError(f"QEMU has not executed {name}: {message}")
 
-        def find_downtime() -> list[int]:
-            state = execute_command("query-migrate")
-            if state["status"] == "failed":
-                raise HarnessError(f"QEMU's migration has failed: {state}")
-            return [state["downtime"]] if state["status"] == "completed" else []
-
         execute_command("qmp_capabilities")
         execute_command("migrate", uri=f"unix:{incoming_path}")
-        return int(wait_until(find_downtime, "QEMU has migrated the guest", 300)[0])
+        yield lambda: execute_command("query-migrate")

@@ -32,7 +32,11 @@ pub fn check_stop(cluster: &Cluster, names: &BTreeSet<&str>) -> Result<StopCheck
         let name = || volume.record.name.clone();
         let reason = find_obstacle(cluster, volume, &disks, keeps_manager);
         check.obstacles.extend(reason.map(|reason| StopObstacle { volume: name(), reason }));
-        if names.contains(&**volume.record.get_export_node()) && !volume.record.exports.is_empty() {
+        let migration = volume.record.find_active_migration();
+        if migration.is_some_and(|migration| names.contains(&*migration.destination))
+            || (names.contains(&**volume.record.get_export_node())
+                && !volume.record.exports.is_empty())
+        {
             check.interrupted_volumes.push(name());
             let has_tls = volume.record.exports.iter().any(|export| export.spec.requires_tls);
             check.tls_volumes.extend(has_tls.then(name));

@@ -1,6 +1,10 @@
 //! A second export that forwards to the owner, until the volume moves. `scripts/test-handover` migrates a guest.
 
-use pipevol_bench::BlockClient;
+use std::process::Stdio;
+use std::time::Duration;
+
+use pipevol_api::VolumeInfo;
+use pipevol_bench::{BlockClient, WorkloadOptions};
 
 use crate::harness::*;
 
@@ -140,4 +144,41 @@ fn destination_holds_its_requests_while_the_source_is_dead_and_then_takes_over()
     assert!(client.wait_for_completion());
     let data = BlockClient::connect(&volume.uri).unwrap().read_at(0, 3 * 4096).unwrap();
     assert!(data == [[1; 4096], [2; 4096], [3; 4096]].concat());
+}
+
+/// Slow disks make the source's stop and the destination's takeover last for about 100 ms each.
+#[test]
+fn kill_of_either_controller_or_of_the_manager_during_the_move_loses_no_write() {
+    let cluster = start_cluster();
+    let mut volume = cluster
+        .get_attached_volume("db", cluster.run_command("volume attach db --node controller-1"));
+    let mut nodes = NODES;
+    for (delay_ms, victim_index) in
+        [0, 100].into_iter().flat_map(|delay| (0..3).map(move |index| (delay, index)))
+    {
+        let _source_client = BlockClient::connect(&volume.uri).unwrap();
+        attach_destination(&cluster, &mut volume, nodes[1]);
+        // A write that is sent again may replace a concurrent one, which the checker does not allow.
+        let options = WorkloadOptions { connection_count: 1, queue_depth: 1, ..Default::default() };
+        let load = volume.start_custom_load(options);
+        cluster.set_disk_faults("--latency 10ms");
+        let mut commit = cluster.build_command("volume migrate db --commit");
+        let mut commit = commit.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
+        let is_committed = |info: &VolumeInfo| {
+            info.migration.as_ref().is_none_or(|migration| migration.is_committed)
+        };
+        wait_until(|| volume.get_info(), is_committed);
+        std::thread::sleep(Duration::from_millis(delay_ms));
+        cluster.kill_node([nodes[0], nodes[1], "manager-1"][victim_index]).unwrap();
+        cluster.start_stopped_nodes();
+        commit.wait().unwrap();
+        cluster.run_command("volume migrate db --commit");
+        cluster.set_disk_faults("--latency 0ms");
+        match victim_index {
+            1 => load.stop_after_disconnects(),
+            _ => load.stop_without_errors(),
+        }
+        nodes.reverse();
+    }
+    volume.assert_converged();
 }

@@ -150,6 +150,35 @@ fn kill_of_either_controller_or_of_the_manager_at_any_step_loses_no_write() -> C
     Ok(())
 }
 
+/// No process loses its memory, so every request succeeds.
+#[test]
+fn pause_or_partition_of_any_node_at_any_step_loses_no_write() -> CheckResult {
+    for seed in 0..60 {
+        let random = &mut SmallRng::seed_from_u64(seed);
+        let victim =
+            [CONTROLLER, OTHER_CONTROLLER, NodeId::Manager, REPLICAS[0]][seed as usize % 4];
+        let mut simulation = start_used_volume(ClusterConfig { seed, ..Default::default() })?;
+        start_migration(&mut simulation, OTHER_CONTROLLER)?;
+        close_clients(&mut simulation, CONTROLLER);
+        let delay = random.random_range(Duration::ZERO..20 * MILLISECOND);
+        run_guest_load(&mut simulation, OTHER_CONTROLLER, random, delay)?;
+        let mut cuts = Vec::new();
+        match random.random() {
+            true => simulation.cluster.pause_node(victim),
+            false => cuts = simulation.cluster.partition_network(&[victim]),
+        }
+        run_guest_load(&mut simulation, OTHER_CONTROLLER, random, 5 * MILLISECOND)?;
+        simulation.run_for(random.random_range(Duration::ZERO..13 * SECOND))?;
+        simulation.cluster.start_node(victim);
+        simulation.cluster.remove_cuts(&cuts);
+        run_guest_load(&mut simulation, OTHER_CONTROLLER, random, 5 * MILLISECOND)?;
+        wait_for_move(&mut simulation, OTHER_CONTROLLER)?;
+        simulation.wait_for_replies()?;
+        simulation.check_recovery()?;
+    }
+    Ok(())
+}
+
 #[test]
 fn destination_takes_over_from_a_source_that_goes_silent_after_the_commit() -> CheckResult {
     let mut simulation = start_used_volume(ClusterConfig::default())?;
