@@ -28,6 +28,8 @@ pub const ASSIGNMENTS_POLL_WAIT: Duration = Duration::from_secs(20);
 const MIN_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(10);
 /// Each concurrent commit takes a connection to the manager.
 const MAX_CONCURRENT_COMMITS: usize = 4;
+const BURST_COMMIT_COUNT: u32 = 12;
+const COMMIT_BURST_DURATION: Duration = Duration::from_secs(1);
 /// Below [`RESPONSE_TIMEOUT`], so that the controller gets the result.
 const FORWARDING_TIMEOUT: Duration = Duration::from_secs(2);
 const RENEWAL_RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -177,6 +179,18 @@ impl NodeAgent {
         result
             .inspect_err(|error| tracing::debug!(%error, "cannot confirm a deletion"))
             .unwrap_or(false)
+    }
+
+    /// Allows [`BURST_COMMIT_COUNT`] more concurrent commits for [`COMMIT_BURST_DURATION`]. Call this only if a
+    /// manager has just answered, because the ordinary limit protects managers that recover from an outage.
+    pub fn start_commit_burst(&self) {
+        let shared = self.shared.clone();
+        shared.commit_permits.add_permits(BURST_COMMIT_COUNT as usize);
+        tokio::spawn(async move {
+            sleep(COMMIT_BURST_DURATION).await;
+            let permits = shared.commit_permits.acquire_many(BURST_COMMIT_COUNT).await;
+            permits.expect("nothing closes the semaphore").forget();
+        });
     }
 
     /// Tries each manager at most once. `None` means that the commit may or may not take effect.

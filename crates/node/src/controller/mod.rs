@@ -101,8 +101,7 @@ pub async fn run_controller(
     replacer: &mut impl ProcessReplacer,
 ) -> Result<(), ControllerError> {
     let inheritance = replacer.take_inheritance().map(|text| claim_inheritance(&text)).transpose();
-    let inheritance: Inheritance =
-        inheritance.map_err(ControllerError::Inheritance)?.unwrap_or_default();
+    let inheritance: Option<Inheritance> = inheritance.map_err(ControllerError::Inheritance)?;
     let ControllerConfig { data_dir, socket_dir, node, cluster, .. } = &config;
     let data_lock = lock_directory(data_dir, "lock")
         .map_err(|cause| ControllerError::Directory { path: data_dir.clone(), cause })?;
@@ -145,12 +144,16 @@ pub async fn run_controller(
         shard_limits,
         socket_dir,
     };
+    if inheritance.is_some() {
+        // The clients of every volume wait for its takeover's commit.
+        context.agent.start_commit_burst();
+    }
     let _health_server = start_health_server(config.health_listen, &context.agent).await?;
     let _stage_reporter =
         start_stage_reporter(context.event_loops.get_stage_registry(), &context.agent);
     let agent = context.agent.clone();
     let tls = context.credential.build_server_config(allow_role(NodeRole::Controller));
-    let mut supervisor = Supervisor::start(context, cache, inheritance);
+    let mut supervisor = Supervisor::start(context, cache, inheritance.unwrap_or_default());
     // A successful connection to this address means that the cached exports are listening.
     let address = node.listen;
     let result = match LinkListener::bind(address, tls, cluster.encrypt_loopback) {
