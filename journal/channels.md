@@ -217,11 +217,7 @@ detector must not take that for a late disk when it logs the cause. A channel wh
 
 ### Staging in the channel
 
-This stage gained 15% of peak rate, and changes the ring's format, so build it last. A channel verifies a frame, reserves ring space
-against the store's quota and copies the blocks. The store's task later writes the entry's header, in order, and that header lists the
-regions of its data. Recovery finds data only through headers, so a block is neither held nor replayed before its header. Dropping a
-frame frees its regions. If the ring has no space, the frame keeps its receive buffer and the store copies it as today, so the window never waits
-for the ring. A replaced ring (`replace_memory`) invalidates reservations by its generation. The ring of 0.5.0 must still be read.
+This stage gained 15% of peak rate in the prototype. It was built without the change of the ring's format that this design expected: see [the store's task](store-task.md).
 
 ### Sans-IO code and the simulator
 

@@ -73,9 +73,26 @@ The aim was three times the disk's own synced write. On the quiet VM that write 
 **5.7 to 7.6 times as long, so the aim is missed.** Without the shared flush and the protocol changes it was 7.5 to 7.9 times. Two synced writes and a round trip already take 0.3 ms there, so the
 aim leaves no time for any wake-up.
 
-I infer that wake-ups are most of the rest. The loops poll for at most 300 µs, and not after a long wait, so here they sleep: the daemons used 3 to 4 cores, against 6.5 on RAM
-disks. I did not trace it. The journal's own loop removes four wake-ups, but came after those figures, and **its latency has not been timed on a quiet machine.** Longer
-polling while a commit is pending is the next thing to try.
+With the journal's own loop and one shard, `experiments/measure_disk_commits.py` gave these medians on a quiet Zen 3 VM, in trials of 1 s with one copy. Its switches are in `experiments/store-task-switches.patch`.
+
+| Polling | Commit, ms | The disk's synced write just before, ms | Ratio | Cores |
+|---|---|---|---|---|
+| Up to 300 µs, as in the product | 0.59, 0.71, 0.86 | 0.103, 0.148, 0.165 | **5.8, 4.8, 5.2** | 2.0–2.2 |
+| Up to 800 µs | 0.58, 0.69, 0.66 | 0.130, 0.122, 0.142 | 4.5, 5.6, 4.6 | 2.3–2.4 |
+| The same from 2% of load, not 10% | 0.59, 0.56, 0.74 | 0.127, 0.140, 0.157 | 4.6, 4.0, 4.7 | 2.5 |
+
+Longer polling gains about 0.1 ms, which is within the spread, and would apply to every client that waits. It is not in the product. A trace of the system calls on a busy VM shows one commit of 0.80 ms:
+
+| µs | Step |
+|---|---|
+| 143 | The store stages the write, and the journal's loop wakes |
+| 151 | The frame: 39 to submit it, 35 until it completes, 5 for `FIEMAP` and 58 for the flush |
+| 179 | The two markers, in the same steps |
+| 151 | The store's loop wakes, and answers |
+| 179 | The controller and the client |
+
+**The two rounds alone are about 2.5 synced writes, and the round trip is another one,** so no design with a durable marker reaches 3 on this disk. Without any wake-up it would be near 3.7.
+**The `fstatat` calls are not a cause.** The three take 11 µs together, and run while the device works. They no longer format their path each time. The third wait does not occur in this row, whose commits have one block.
 
 ## The journal's own loop
 

@@ -109,10 +109,78 @@ The final code, 3baa031, later ran [three trials of 60 s](../docs/performance.md
 5. **That the sync once a second broke `takeover_keeps_members_whose_disks_are_equally_slow`.** A window of 32 blocks in the simulator's tuning did, by changing the history before the takeover. That tuning keeps
    the default window. The test [passes only for some seeds](bugs/slow-disks-in-takeover.md), with either window.
 
+## Later changes
+
+The quiet figures are from a 32-core Zen 3 VM. `experiments/backlog-switches.patch` applies to commit b066a9d7.
+
+### Longer runs during a backlog
+
+In a slow period the device completes a fixed number of requests. A store with a window of blocks waiting now opens only the gaps of at least 16, 8 or 4 slots, whichever first leaves half of
+a segment's free space. The skipped gaps wait for the segment's next turn. `store_cost` models a device that completes a fifth fewer requests than the steady state needs, with exact counts:
+
+| Store, with twice its data | Writes in the slow period | Blocks in a run: before; now | Largest backlog in blocks: before; now | Blocks in a run afterwards: before; now |
+|---|---|---|---|---|
+| 16 GiB | 1,500,000 | 4.14; 5.46 | 363,000; **28,000** | |
+| | 3,000,000 | 4.00; 4.58 | 764,000; 242,000 | 3.96; 3.65 |
+| 2 GiB | 400,000 | 3.61; 3.78 | 88,000; 74,000 | |
+| | 800,000 | 3.29; 3.42 | 204,000; 179,000 | 2.98; 3.05 |
+
+So it borrows from later runs, and a small store has little to borrow. The real disk decided nothing. These are trials of 32 s at 80,000 writes/s on 6 GiB with one shard, two on each of three clusters:
+
+| Skipping | Write p99, ms | Flush p99, ms | The disk was slow for | Evictions so far |
+|---|---|---|---|---|
+| Yes | 3.0 | 1,026 | 80% | 1 |
+| No | 11 | 1,663 | 60% | 1 |
+| No | 19 | 241 | 75% | 1 |
+| Yes | 10 | 1,165 | 60% | 2 |
+| Yes | 6.7 | 3.4, with the member evicted | 80% | 1 |
+| No | 2,085 | 1,021 | 80% | 2 |
+
+- **The flush target is still missed.** In its worst seconds the device completed 10,000 to 13,000 requests and 230 to 280 MiB a second, where the load needs 335. A flush must wait for that deficit. Release 0.5.0 had a
+  lower flush p99 presumably because it did not acknowledge the backlog, so its writes waited instead.
+- **A member whose sync is 1 s behind the others is now evicted,** so with three copies a backlog seldom reaches the 2 s that the ring covers. The counts include the load that aged each volume.
+- **The write p99 of seconds is not a failure to stage.** My guess was a batch without allocated space, which waits for the whole backlog. The patch counts those, and full rings, and found none in any trial. In the last cluster's trials the VM waited 36 core-seconds for its
+  host, and in the earlier run with 1.6 s it waited over 20. In both, the flush p99 was below the write p99, so the writes probably queued in front of the controller. That cause is not confirmed.
+- **The write p99 of 3 to 19 ms has no known cause.** Two shards had 1.9 ms in the earlier trials, and I did not run them here. It does not follow the size of the backlog.
+
+### The stall with two members
+
+The guess about the controller's memory was right. Once 16 receive buffers are pinned, the frontend copies each write into an allocation of its own. In a stall none is freed, so each costs a page fault, and
+the allocator returns the pages afterwards. At 120,000 writes/s on the busy VM, faults and unmapping in the daemons took about 2.5 µs for each retained write, as much as all the other work of the NBD task.
+
+A shard now moves the blocks that it retains beyond 32 MiB into huge pages (`shard/retained_memory.rs`), so the frontend's allocations are reused. The cells are the write p99 in ms at 256,000 writes/s on two shards,
+while the syncs of both members stall for 500 ms each second, in trials of 3 s:
+
+| | Quiet VM | |
+|---|---|---|
+| Before | 167, 388, 601 | Alternately with the next row |
+| Huge pages | **42, 56, 41** | |
+| They are kept for 5 s | 854, 33, 76; then 241, 20, 119 | Another VM and a later commit; two trials on each of three clusters |
+
+**Huge pages alone were worse on a VM that returns free memory to its host:** each took about 5 ms to fault, and 100,000 writes/s fell to 75,000. That is why a shard keeps them. The last row does not show that this helps, and
+the first stall on such a VM is still slow. Only memory that is touched ahead of need, as the staging ring's is, would correct that. The remaining tens of milliseconds have no confirmed cause.
+
+| Rejected on paper | Why |
+|---|---|
+| A higher limit of pinned buffers | A few bytes could pin 1 MiB, which the memory budget does not count. |
+| Huge pages in each connection's receive buffer | The same, if one shard of a volume stalls. |
+| Telling glibc not to trim | It does nothing for the first stall, and keeps the memory of every other burst. |
+
+### The size of the ring
+
+The 3 GiB came from the load that aged the volume: 2.5 s of 300,000 writes/s, kept for up to 30 s. Beyond 1 GiB the ring now follows the mean load of 25 s. The replica's peak memory in the trials
+above was 1.0 to 1.7 GiB. A sustained load of 256,000 writes/s still gets 2.6 GiB, and is covered for only 0.8 s in its first ten seconds.
+
+### The tests fail without their fixes
+
+Each of 23 deliberate bugs disabled one rule of this entry, of [the flush path](flush-path.md) or of the ring's share of a small tmpfs, and ran against the test that was written for it. 22 failed it.
+`staging_ring_leaves_space_for_witnesses_on_a_small_tmpfs` passed without the ring's limit, because the ring also gives its space to a witness. It now checks the ring's size, and fails.
+`snapshot_behind_a_long_backlog_evicts_no_member` needs the sync once a second, but not the limit of 2 s, which a store test covers.
+
 ## What remains
 
-- The flush target, and three clean trials of 60 s on the final version.
-- A stall of 500 ms on both of two members still delays writes at 256,000/s.
+- The flush target, the write p99 with one shard, and three clean trials of 60 s on the final version.
+- A stall of 500 ms on both of two members still delays writes by tens of milliseconds at 256,000/s.
 - A saturating writer still builds a backlog of 2 s before it is slowed down, and its volume's flushes wait for that. In 0.5.0 the backlog was at most 32 MiB.
 - A volume covers a stall only for a quarter of its data, and only for a sixteenth of the disk's free space.
 - A device that completes under about 4 MiB/s needs over 5 s for one sync behind the window, and counts as dead beside faster members.
