@@ -166,7 +166,7 @@ fn prefetch_writes(context: &Context, mutations: &[Mutation]) {
             Mutation::Write { first_block, .. } => Some(*first_block as Block),
             _ => None,
         });
-    context.contents.borrow().active.borrow_mut().prefetch_blocks(blocks);
+    context.contents.borrow().active.borrow().prefetch_blocks(blocks);
 }
 
 /// Executes mutations until their admission needs another check. Returns the estimated time.

@@ -2,7 +2,6 @@
 //! and checksum. Every future format keeps it, so a newer version can be told from damage.
 
 use pipevol_protocol::{Checksum, StoreError};
-use postcard::ser_flavors::Flavor;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use zerocopy::little_endian::{U32, U64};
@@ -120,32 +119,5 @@ pub fn start_envelope(capacity_bytes: usize) -> Vec<u8> {
 }
 
 pub fn append_value(buffer: &mut Vec<u8>, value: &impl Serialize) {
-    postcard::serialize_with_flavor(value, VectorOutput(buffer))
-        .expect("writing to a vector cannot fail");
-}
-
-/// With `postcard::to_io`, each byte of a log operation would be a call of `memcpy`.
-struct VectorOutput<'a>(&'a mut Vec<u8>);
-
-impl Flavor for VectorOutput<'_> {
-    type Output = ();
-
-    #[inline(always)]
-    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
-        self.0.push(byte);
-        Ok(())
-    }
-
-    #[inline(always)]
-    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
-        match bytes {
-            [byte] => self.0.push(*byte),
-            _ => self.0.extend_from_slice(bytes),
-        }
-        Ok(())
-    }
-
-    fn finalize(self) -> postcard::Result<()> {
-        Ok(())
-    }
+    postcard::to_io(value, buffer).expect("writing to a vector cannot fail");
 }

@@ -113,7 +113,7 @@ impl Memtable {
     }
 
     /// Overlaps the cache misses that the insertions of `blocks` would take one after another.
-    pub fn prefetch_blocks(&mut self, blocks: impl Iterator<Item = Block>) {
+    pub fn prefetch_blocks(&self, blocks: impl Iterator<Item = Block>) {
         self.latest.prefetch_leaves(blocks);
     }
 
