@@ -40,7 +40,7 @@ const MIXED_LIMITS: Limits = Limits { packing_load: 200, shedding_load: 300, pea
 /// A volume is light up to this load, summed over all loops.
 const MAX_LIGHT_LOAD: Load = 500;
 /// It is heavy above this one.
-const MIN_HEAVY_LOAD: Load = 1250;
+const MIN_HEAVY_LOAD: Load = 1500;
 /// Up to this load, such as that of their pings, other volumes do not make a loop shared.
 const NEGLIGIBLE_LOAD: Load = 40;
 /// A task moves between two busy loops only if the load beside it falls by this much.
@@ -302,7 +302,7 @@ mod tests {
     #[test]
     fn heavy_volume_spreads_at_a_lower_load() {
         let list_moves = |load| list_moves(0, &[&[(1, 450), (1, 350)], &[(1, load)], &[]]);
-        assert_eq!([400, 800].map(list_moves), [vec![], vec![(1, 2)]]);
+        assert_eq!([600, 800].map(list_moves), [vec![], vec![(1, 2)]]);
     }
 
     #[test]

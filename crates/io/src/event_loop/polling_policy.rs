@@ -205,7 +205,7 @@ mod tests {
             policy.record_load(now, LoopIndex(0), &Balancer::new(loads.map(build_load).into()));
             policy.get_poll_deadline(now).is_some()
         };
-        assert_eq!([[600, 900], [600, 400], [400, 900]].map(is_polling), [true, false, false]);
+        assert_eq!([[700, 900], [700, 400], [400, 1200]].map(is_polling), [true, false, false]);
     }
 
     #[test]

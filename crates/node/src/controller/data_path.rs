@@ -11,8 +11,8 @@ use pipevol_protocol::{ExportId, ShardIndex, ShardKey, View, VolumeId};
 use pipevol_replication::{ClientId, ShardCommand, ShardReport};
 use pipevol_supervision::HeadClients;
 use pipevol_supervision::pipeline::{
-    BatchClock, ClientMemory, ClientSettings, MemoryAccount, MemoryShare, PipelineConfig,
-    SharedCounters, VolumeLimiter,
+    ClientMemory, ClientSettings, MemoryAccount, MemoryShare, PipelineConfig, SharedCounters,
+    VolumeLimiter,
 };
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 use tokio::task::JoinSet;
@@ -87,7 +87,6 @@ pub struct DataPath {
     last_client: ClientId,
     settings: ClientSettings,
     client_memory: Arc<MemoryShare>,
-    batch_clock: BatchClock,
     copy_pause: CopyPause,
     closed_client_counters: IoCounters,
 }
@@ -115,7 +114,6 @@ impl DataPath {
             last_client: ClientId::default(),
             settings: build_settings(assignment, None),
             client_memory: MemoryShare::new(&context.memory_budget.clients),
-            batch_clock: BatchClock::default(),
             copy_pause: CopyPause::default(),
             closed_client_counters: IoCounters::default(),
         };
@@ -177,7 +175,6 @@ impl DataPath {
             snapshot_size_bytes: export.snapshot_size_bytes,
             settings: self.settings.clone(),
             shard_count: self.shards.len() as u16,
-            batch_clock: self.batch_clock.clone(),
             counters: counters.clone(),
             memory: ClientMemory::new(MemoryAccount::new(&self.client_memory)),
             is_paused: self.is_paused,
@@ -266,7 +263,6 @@ impl DataPath {
             snapshot_size_bytes: Some(size_bytes),
             settings: ClientSettings { limiter: None, ..self.settings.clone() },
             shard_count: self.shards.len() as u16,
-            batch_clock: BatchClock::default(),
             counters: SharedCounters::default(),
             memory: ClientMemory::new(MemoryAccount::new(&self.client_memory)),
             is_paused: false,

@@ -52,7 +52,6 @@ pub(super) fn create_pipeline<C>(
         snapshot_size_bytes: None,
         settings,
         shard_count,
-        batch_clock: Default::default(),
         counters: Default::default(),
         is_paused: false,
         memory: ClientMemory::new(MemoryAccount::new(&share)),

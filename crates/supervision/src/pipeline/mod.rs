@@ -29,7 +29,6 @@ pub use self::limiter::VolumeLimiter;
 use self::limiter::{Admission, ClientLimiter};
 pub use self::memory_budget::{MemoryAccount, MemoryBudget, MemoryShare};
 use self::request_summary::{RequestKind, RequestSummary};
-pub use self::write_batcher::BatchClock;
 use self::write_batcher::WriteBatcher;
 
 /// A connection is not read while it has this many outstanding requests.
@@ -99,7 +98,6 @@ pub struct PipelineConfig {
     pub snapshot_size_bytes: Option<u64>,
     pub settings: ClientSettings,
     pub shard_count: u16,
-    pub batch_clock: BatchClock,
     pub counters: SharedCounters,
     pub memory: ClientMemory,
     /// See [`Pipeline::set_paused`].
@@ -163,7 +161,7 @@ impl<C, O: PipelineOutput> Pipeline<C, O> {
             forwarder,
             output,
             waker: waker.clone(),
-            batcher: WriteBatcher::new(now, config.batch_clock.clone()),
+            batcher: WriteBatcher::new(now),
             router,
             request_count: 0,
             reserved_bytes: 0,

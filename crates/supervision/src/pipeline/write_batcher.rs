@@ -3,17 +3,12 @@
 //! One rule holds at every rate. A client that keeps its queue full sends as fast as it gets replies,
 //! so its writes leave at once and its event loops poll. Any other client has its own rate, so its
 //! writes wait for the replies to the previous batch, which saves CPU time. While such a client sends
-//! only writes, they wait in its socket or ring, where they wake no thread. If several connections
-//! have frequent writes, their batches leave together, at the ticks of a [`BatchClock`].
-//! See `journal/wake-ups.md`.
+//! only writes, they wait in its socket or ring, where they wake no thread. See `journal/wake-ups.md`.
 
-mod batch_clock;
 mod client_queue;
 
 use std::time::{Duration, Instant};
 
-pub use self::batch_clock::BatchClock;
-use self::batch_clock::ClockMember;
 use self::client_queue::ClientQueue;
 
 /// The longest time between two batches.
@@ -25,8 +20,6 @@ const TARGET_BATCH_BYTES: u64 = 128 << 10;
 const MAX_BATCH_BYTES: u64 = 148 << 10;
 /// The rate is evaluated once in this time.
 const RATE_WINDOW_DURATION: Duration = Duration::from_millis(4);
-/// Another connection counts as a frequent writer for this long.
-const PEER_LIFETIME: Duration = Duration::from_millis(20);
 /// With fewer requests in one interval, a pause of the input costs more system calls than it saves.
 const MIN_PAUSED_REQUEST_COUNT: u32 = 2;
 /// The input is not paused for this long after an urgent request, since a pause would delay the next one.
@@ -40,9 +33,6 @@ pub struct WriteBatcher {
     /// The previous window had [`MIN_PAUSED_REQUEST_COUNT`] requests for each `interval`.
     has_frequent_requests: bool,
     urgent_until: Instant,
-    clock: ClockMember,
-    /// The previous window had frequent writes, on another connection too.
-    has_peers: bool,
     /// A pause after a batch of [`MAX_BATCH_BYTES`] could limit the client's rate, and so the next interval.
     was_batch_full: bool,
     hold_end: Instant,
@@ -70,15 +60,13 @@ impl RateWindow {
 }
 
 impl WriteBatcher {
-    pub fn new(now: Instant, clock: BatchClock) -> Self {
+    pub fn new(now: Instant) -> Self {
         Self {
             client_queue: ClientQueue::new(now),
             rate_window: RateWindow::new(now),
             interval: MAX_BATCH_INTERVAL,
             has_frequent_requests: false,
             urgent_until: now,
-            clock: ClockMember::new(now, clock),
-            has_peers: false,
             was_batch_full: false,
             hold_end: now,
             batch: Batch::default(),
@@ -106,9 +94,6 @@ impl WriteBatcher {
             self.interval = elapsed.div_f64(batch_count).min(MAX_BATCH_INTERVAL);
             self.has_frequent_requests =
                 self.interval * window.request_count >= elapsed * MIN_PAUSED_REQUEST_COUNT;
-            self.has_peers = self.has_frequent_requests
-                && window.size_bytes > 0
-                && self.clock.report_frequent_writes(now, PEER_LIFETIME);
         }
         self.client_queue.record_depth(now, depth)
     }
@@ -127,13 +112,9 @@ impl WriteBatcher {
         if batch.has_urgent_request {
             self.urgent_until = now + URGENT_PERIOD;
         }
-        let earliest_end = now + self.interval / 2;
-        self.hold_end = match self.hold_end + self.interval {
-            _ if self.has_peers => self.clock.find_next_tick(earliest_end, self.interval),
-            // A late timer must not enlarge the next batch.
-            end if self.hold_end <= now && end >= earliest_end => end,
-            _ => now + self.interval,
-        };
+        // A late timer must not enlarge the next batch.
+        let is_slightly_late = (self.hold_end..=self.hold_end + self.interval / 2).contains(&now);
+        self.hold_end = if is_slightly_late { self.hold_end } else { now } + self.interval;
         true
     }
 

@@ -20,8 +20,6 @@ struct Simulation {
     /// Writes that the client has sent during a pause of the input.
     unread_count: usize,
     queued_count: usize,
-    round_trip_count: u32,
-    round_trip: Duration,
     /// The reply time of each dispatched write.
     replies: VecDeque<Instant>,
 }
@@ -38,11 +36,8 @@ struct Counts {
 
 impl Simulation {
     fn new(queue_size: usize) -> Self {
-        Self::with_clock(Instant::now(), BatchClock::default(), queue_size)
-    }
-
-    fn with_clock(now: Instant, clock: BatchClock, queue_size: usize) -> Self {
-        let (batcher, replies) = (WriteBatcher::new(now, clock), VecDeque::new());
+        let now = Instant::now();
+        let (batcher, replies) = (WriteBatcher::new(now), VecDeque::new());
         Self {
             now,
             batcher,
@@ -50,8 +45,6 @@ impl Simulation {
             unsent_count: 0.0,
             unread_count: 0,
             queued_count: 0,
-            round_trip_count: 0,
-            round_trip: Duration::from_micros(300),
             replies,
         }
     }
@@ -85,9 +78,8 @@ impl Simulation {
                 counts.batch_count += 1;
                 counts.max_batch_size = counts.max_batch_size.max(self.queued_count);
                 // One round trip in a hundred is slow.
-                self.round_trip_count += 1;
-                let factor = if self.round_trip_count.is_multiple_of(100) { 3 } else { 1 };
-                let replied_at = self.now + factor * self.round_trip;
+                let round_trip_us = if counts.batch_count % 100 == 0 { 900 } else { 300 };
+                let replied_at = self.now + Duration::from_micros(round_trip_us);
                 self.replies.resize(self.get_depth(), replied_at);
                 self.queued_count = 0;
             }
@@ -124,41 +116,9 @@ fn interval_shrinks_so_that_a_high_rate_does_not_enlarge_the_batches() {
 }
 
 #[test]
-fn batches_of_several_connections_leave_together() {
-    let (start, clock) = (Instant::now(), BatchClock::default());
-    let mut simulations = [(); 4].map(|()| Simulation::with_clock(start, clock.clone(), 256));
-    // With a shorter round trip than the interval, the replies of a shard start the batches together.
-    simulations.iter_mut().for_each(|client| client.round_trip = Duration::from_micros(550));
-    let mut count_batch_steps = |duration: Duration| {
-        let run_step = |_: &u128| {
-            let clients = simulations.iter_mut().zip([17_000, 19_000, 21_000, 23_000]);
-            clients.map(|(client, rate)| client.run_client(rate, STEP).batch_count).sum::<u32>() > 0
-        };
-        (0..duration.as_nanos() / STEP.as_nanos()).filter(run_step).count()
-    };
-    count_batch_steps(5 * WINDOW_DURATION);
-    let step_count = count_batch_steps(SECOND);
-    assert!(step_count <= 2550, "{step_count}");
-}
-
-#[test]
-fn input_is_not_paused_after_a_batch_that_may_have_filled_the_socket() {
-    for (write_count, is_paused) in [(32, true), (38, false)] {
-        let mut simulation = Simulation::new(256);
-        simulation.run_client(80_000, WINDOW_DURATION);
-        let Simulation { now, mut batcher, queued_count, .. } = simulation;
-        let now = now + 2 * MAX_BATCH_INTERVAL;
-        (queued_count..write_count).for_each(|_| batcher.record_request(Some(4096)));
-        batcher.record_depth(now, 64);
-        assert!(batcher.poll_dispatch(now));
-        assert_eq!(batcher.get_input_pause_end(now).is_some(), is_paused, "{write_count}");
-    }
-}
-
-#[test]
 fn steady_depth_between_slow_replies_is_not_a_full_queue() {
     let start = Instant::now();
-    let mut batcher = WriteBatcher::new(start, BatchClock::default());
+    let mut batcher = WriteBatcher::new(start);
     for index in 0..10_000 {
         batcher.record_request(Some(4096));
         let depth = if index % 600 == 0 { 4 } else { 1 + index as usize % 2 };
@@ -213,7 +173,7 @@ fn client_with_a_backlog_catches_up_and_is_batched_again() {
 #[test]
 fn serial_flushes_allow_no_polling() {
     let start = Instant::now();
-    let mut batcher = WriteBatcher::new(start, BatchClock::default());
+    let mut batcher = WriteBatcher::new(start);
     for index in 0..500 {
         batcher.record_request(None);
         assert!(!batcher.record_depth(start + index * SECOND / 500, 1));
@@ -223,7 +183,7 @@ fn serial_flushes_allow_no_polling() {
 #[test]
 fn write_waits_only_behind_another_and_only_until_the_deadline() {
     let start = Instant::now();
-    let mut batcher = WriteBatcher::new(start, BatchClock::default());
+    let mut batcher = WriteBatcher::new(start);
     let submit_request = |batcher: &mut WriteBatcher, write_bytes, depth| {
         batcher.record_request(write_bytes);
         batcher.record_depth(start, depth);
@@ -236,4 +196,18 @@ fn write_waits_only_behind_another_and_only_until_the_deadline() {
     assert!(!submit_request(&mut batcher, Some(4096), 5));
     assert!(batcher.poll_dispatch(batcher.get_deadline().unwrap()));
     assert_eq!(batcher.get_deadline(), None);
+}
+
+#[test]
+fn input_is_not_paused_after_a_batch_that_may_have_filled_the_socket() {
+    for (write_count, is_paused) in [(32, true), (38, false)] {
+        let mut simulation = Simulation::new(256);
+        simulation.run_client(80_000, WINDOW_DURATION);
+        let Simulation { now, mut batcher, queued_count, .. } = simulation;
+        let now = now + 2 * MAX_BATCH_INTERVAL;
+        (queued_count..write_count).for_each(|_| batcher.record_request(Some(4096)));
+        batcher.record_depth(now, 64);
+        assert!(batcher.poll_dispatch(now));
+        assert_eq!(batcher.get_input_pause_end(now).is_some(), is_paused, "{write_count}");
+    }
 }
