@@ -35,9 +35,16 @@ no takeover and no salvage can choose it. The rebuild compares the checksum of e
 The first design let the target create its own seed. That fails because the source store must stop writing to the files that it shares, and only its own
 controller can order that. So a seed is an intent of the base volume, and the manager hides the new replica from the clone's controller until the intent ends, or for 30 s.
 
+## Too many seeded rebuilds at once
+
+Admission charges a rebuild for the bytes that it must copy, so it admitted dozens of seeded ones from the same three disks. Each reads a sample of 16 MiB a shard from every member.
+Tests on tmpfs never showed a problem. On a saturated disk, the copy budget is at its floor of 8 MiB/s, each rebuild fell below 1 MiB/s, and the manager took the targets for slow.
+With a grace period of 10 s, 25 moves led to 118 placements and 7 slow disks. Seeds are now held back while a member's disk has four busy clones of that base, or eight for a repair.
+The same run on ext4 then restarted no rebuild, although the disk was less busy by then. Its removal of a node took 11 s for 25 clones, so the limit has a cost.
+
 ## Measurements
 
-`scripts/time-clones reads reads loss drain` ran once on an idle 32-core VM, with 12 disks on tmpfs and 200 clones of a full 2 GiB image. The figures for 0.5.0 are from an earlier run on another machine.
+`scripts/time-clones reads reads loss drain` ran once on an idle 32-core VM, with 12 disks on tmpfs and 200 clones of a full 2 GiB image. That was before seeds were held back. The figures for 0.5.0 are from an earlier run on another machine.
 
 | | Release 0.5.0 | Now |
 |---|---|---|
@@ -52,7 +59,8 @@ controller can order that. So a seed is an intent of the base volume, and the ma
 | Written to delete a snapshot of 4 GiB that differs by 1 MiB | 16.8 MiB | 1.6 MiB |
 
 The first 50 clones were created on three disks. Spreading the base and rebalancing them took 122 s. That and the drain are far slower than the repair, which has no erasure check.
-The `refill` step did not fit that run's time limit. With 100 clones of 64 MiB, it left 23 to 28 replicas on each of 11 disks, and at most 552 KiB for a replica.
+The `refill` step and the final reads did not fit that run's time limit. With 100 clones of 32 MiB on ext4, `refill` left 22 to 28 replicas on each of 11 disks,
+and at most 560 KiB for a replica. Random reads of every clone then matched.
 
 A Linux guest booted under QEMU from two clones of an imported, compressed qcow2 file, through SeaBIOS and SYSLINUX. Each verified a file of 20 MiB on its ext4 root,
 and kept its own count of boots.
@@ -61,5 +69,6 @@ and kept its own count of boots.
 
 - A base never leaves a disk while its image or a clone exists.
 - The scrub and the erasure check of each clone read the shared blocks again. A verified-at time for each shared file would avoid that.
+- The limit on seeds is for each base, and the erasure checks after a repair are not limited.
 - A store that was discarded for damage is rebuilt without a seed.
 - A seed can hold a block that every member of its clone has lost. It is then kept like any stale replica, until `volume accept-loss`.

@@ -7,7 +7,7 @@ use pipevol_api::*;
 use pipevol_manager::rules::{Operation, *};
 use pipevol_protocol::*;
 
-use crate::fleet::{Fleet, assert_refused};
+use crate::fleet::{CopyRates, Fleet, assert_refused};
 
 const IMAGE: &str = "debian";
 
@@ -105,6 +105,38 @@ fn clones_use_every_disk_also_after_a_loss_a_drain_and_a_new_node() {
     fleet.run_seconds(180);
     fleet.assert_clones_spread(11);
     assert!(fleet.list_base_volumes().len() <= 6, "{:#?}", fleet.list_base_volumes());
+}
+
+#[test]
+fn slow_rebuilds_of_clones_hold_back_further_seeds_unless_one_copy_is_left() {
+    let mut fleet = create_fleet(3);
+    for index in 0..30 {
+        fleet.clone_image(&format!("clone-{index}"), |_| {}).unwrap();
+        fleet.share_data(fleet.get_volume(&format!("clone-{index}")).id);
+    }
+    // The base moves at once.
+    fleet.data_bytes.remove(&fleet.list_base_volumes()[0].id);
+    let rates = CopyRates { stream: 4 << 20, link: 1 << 40, disk: 1 << 40, ..Default::default() };
+    fleet.copy_rates = Some(rates);
+    fleet.add_node("r3", NodeRole::Replica, 3);
+    fleet.change_node("r0", NodeAction::Drain).unwrap();
+    let count_seeds = |fleet: &Fleet| {
+        let stores = &fleet.nodes["r3"].report.disks[0].volumes;
+        let volumes = fleet.manager.list_volumes(&PageQuery::default()).items;
+        volumes.iter().filter(|volume| stores.contains(&volume.id)).count()
+    };
+    fleet.run_seconds(40);
+    let seed_count = count_seeds(&fleet);
+    assert!((4..=6).contains(&seed_count), "{seed_count}");
+    fleet.run_seconds(60);
+    assert_eq!(count_seeds(&fleet), seed_count + 1);
+    fleet.stop_node("r0");
+    fleet.run_seconds(20);
+    let seed_count = count_seeds(&fleet);
+    assert!((8..=15).contains(&seed_count), "{seed_count}");
+    fleet.stop_node("r1");
+    fleet.run_seconds(20);
+    assert_eq!(count_seeds(&fleet), 30);
 }
 
 #[test]

@@ -57,6 +57,7 @@ struct Base {
     clones: BTreeSet<VolumeId>,
     /// The last base volume that spreading has created, and when it may create another if that one has failed.
     last_creation: Option<(VolumeId, Instant)>,
+    last_seed_at: Option<Instant>,
 }
 
 #[derive(Default)]

@@ -3,7 +3,7 @@
 //! The base volume's controller creates the seed, because only its store may mark those files as shared. The
 //! rebuild waits for that, and then compares every block. So a wrong or missing seed costs only space and time.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use pipevol_protocol::{BaseId, DiskId, IntentAction, VolumeId};
@@ -18,6 +18,21 @@ use crate::rules::volumes::{self, Volume};
 const SEED_TIMEOUT: Duration = Duration::from_secs(30);
 /// A new clone waits behind the seeds of its base volume.
 const MAX_QUEUED_SEED_COUNT: usize = 2;
+/// Admission counts only the bytes to copy, but a seeded rebuild reads a sample of each member, and its erasure check
+/// every block. Too many at once each get so little of a busy disk's copy budget that their targets count as slow.
+const MOVE_LIMIT: SeedLimit = SeedLimit { count: 4, interval: Duration::from_secs(60) };
+/// A repair does not wait for erasure checks.
+const REPAIR_LIMIT: SeedLimit = SeedLimit { count: 8, interval: Duration::from_secs(5) };
+
+struct SeedLimit {
+    /// Of the busy clones of one base on one disk.
+    count: usize,
+    /// The base creates one seed at this interval despite `count`, because those may stay busy forever.
+    interval: Duration,
+}
+
+/// By base, and by whether erasure checks are included.
+type BusyCloneCounts = BTreeMap<(BaseId, bool), BTreeMap<DiskId, usize>>;
 
 enum SeedStep {
     /// This base volume can create the seed.
@@ -29,13 +44,24 @@ enum SeedStep {
 }
 
 pub fn advance_seeds(cluster: &mut Cluster, now: Instant) {
+    let mut busy_counts = BTreeMap::new();
     for ((id, disk), progress_at) in cluster.images.awaited_seeds.clone() {
-        match plan_seed(cluster, &cluster.volumes[&id].record, disk) {
+        let step = match plan_seed(cluster, &cluster.volumes[&id].record, disk) {
+            SeedStep::Queue(_) if is_seed_held(cluster, now, id, &mut busy_counts) => {
+                SeedStep::Wait
+            }
+            step => step,
+        };
+        match step {
             SeedStep::Wait => _ = cluster.images.awaited_seeds.insert((id, disk), now),
             SeedStep::Queue(source) => {
                 cluster.write_queue.start_group();
                 if volumes::queue_seed(cluster, now, source, id, disk).is_ok() {
                     tracing::debug!("replica gets a seed");
+                    let base = cluster.volumes[&source].record.base;
+                    if let Some(base) = base.and_then(|id| cluster.images.bases.get_mut(&id)) {
+                        base.last_seed_at = Some(now);
+                    }
                     cluster.images.awaited_seeds.insert((id, disk), now);
                 }
             }
@@ -47,6 +73,50 @@ pub fn advance_seeds(cluster: &mut Cluster, now: Instant) {
             }
         }
     }
+}
+
+/// Whether the seed of volume `id` waits for other clones. That of a last copy never does.
+fn is_seed_held(
+    cluster: &Cluster,
+    now: Instant,
+    id: VolumeId,
+    cache: &mut BusyCloneCounts,
+) -> bool {
+    let volume = &cluster.volumes[&id];
+    let record = &volume.record;
+    let Some(base) = record.base.filter(|_| !record.is_base_volume()) else { return false };
+    let is_move = volumes::has_all_copies(cluster, volume);
+    let limit = if is_move { MOVE_LIMIT } else { REPAIR_LIMIT };
+    if (!is_move && volumes::count_copies(&cluster.disks, &cluster.placement, record) < 2)
+        || cluster.images.bases[&base].last_seed_at.is_none_or(|time| now - time >= limit.interval)
+    {
+        return false;
+    }
+    let counts =
+        cache.entry((base, is_move)).or_insert_with(|| count_busy_clones(cluster, base, is_move));
+    let mut members = record.membership.healthy_set.iter();
+    members.any(|disk| counts.get(disk).is_some_and(|count| *count >= limit.count))
+}
+
+/// For each disk, the clones of `base` with a member on it that are being rebuilt, or that have a surplus replica.
+fn count_busy_clones(
+    cluster: &Cluster,
+    base: BaseId,
+    includes_checks: bool,
+) -> BTreeMap<DiskId, usize> {
+    let mut counts = BTreeMap::new();
+    for id in &cluster.images.bases[&base].clones {
+        let record = &cluster.volumes[id].record;
+        let mut disks = record.iter_disks().filter(|disk| !record.awaits_seed(*disk));
+        let seeded_count = record.replicas.iter().filter(|replica| !replica.awaits_seed).count();
+        if (includes_checks && seeded_count > record.replica_count.into())
+            || disks.any(|disk| !record.is_member(disk) && cluster.disks[&disk].is_usable())
+        {
+            let members = record.membership.healthy_set.iter();
+            members.for_each(|disk| *counts.entry(*disk).or_default() += 1);
+        }
+    }
+    counts
 }
 
 fn plan_seed(cluster: &Cluster, record: &VolumeRecord, disk: DiskId) -> SeedStep {
