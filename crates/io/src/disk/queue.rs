@@ -173,9 +173,11 @@ impl DiskQueue {
     }
 
     pub fn finish_turn(&mut self) {
-        for (id, volume, write) in self.inline_batch.drain(..) {
-            self.shared.push_completion(id, self.shared.files.write_runs(volume, &write));
-        }
+        let mut batch = std::mem::take(&mut self.inline_batch);
+        batch
+            .drain(..)
+            .for_each(|(id, volume, write)| self.write_runs_in_memory(id, volume, &write));
+        self.inline_batch = batch;
         self.write_task.iter_mut().for_each(WriteTaskHandle::send_batch);
         if let Some(ring) = &self.tasks.ring {
             ring.send_batch(&mut self.ring_batch);
@@ -341,12 +343,7 @@ impl DiskQueue {
 
     /// The store's task does no work for each run, except where it writes to memory itself.
     fn start_runs(&mut self, id: DiskRequestId, volume: VolumeId, write: RunsWrite) {
-        let files = &self.shared.files;
-        let file = files.find_open_file(volume, write.file);
-        if self.engine == DiskEngine::Inline
-            && self.write_task.is_none()
-            && can_write_inline(files, write.file, file.as_deref())
-        {
+        if self.engine == DiskEngine::Inline && self.write_task.is_none() {
             return self.inline_batch.push((id, volume, write));
         }
         let mut request = self.create_pending_request(id, volume);
@@ -354,11 +351,23 @@ impl DiskQueue {
         if self.write_task.is_some() {
             return self.offload_write(WriteMessage::Runs(request, write));
         }
+        let file = self.shared.files.find_open_file(volume, write.file);
         match file.filter(|file| !file.needs_preallocation(write.get_end_offset())) {
             Some(file) if self.engine == DiskEngine::IoUring => {
                 self.ring_batch.push(RingMessage::Runs(request, file, write));
             }
             _ => request.write_runs_on_workers(&write),
+        }
+    }
+
+    /// A later request of the turn may have started a change of space, so the file is checked only now.
+    fn write_runs_in_memory(&self, id: DiskRequestId, volume: VolumeId, write: &RunsWrite) {
+        let files = &self.shared.files;
+        if can_write_inline(files, write.file, files.find_open_file(volume, write.file).as_deref())
+        {
+            self.shared.push_completion(id, files.write_runs(volume, write));
+        } else {
+            self.create_pending_request(id, volume).write_runs_on_workers(write);
         }
     }
 
