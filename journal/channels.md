@@ -7,8 +7,8 @@ shard saturated at 155,000 writes/s, and four cost 10 cores at 80,000. Two desig
   link, and channels that also verify and stage the data.
 - **(b) Several shards that share one link** while the volume is light.
 
-**Result.** (a) wins. Its first stages need no protocol change, and are in the product as [subtasks](#subtasks). The default stays
-at two shards, because one store's task is too busy during checkpoints. [Channels](#design-of-channels) are designed and not built.
+**Result.** (a) wins. Its first stages need no protocol change, and are in the product as [subtasks](#subtasks). [Channels](#design-of-channels) followed.
+[channel-rules.md](channel-rules.md) has their rules as built, and [one-shard.md](one-shard.md) their measurements, and why the default stays at two shards.
 
 ## Method
 
@@ -167,6 +167,8 @@ It probably has a trap. A client with a fixed rate that falls behind also keeps 
 256,000 writes/s, four took 11.8 to 14.8 cores, as with subtasks, and had a p99 of 2.1 to 39 ms. The other five took 8.3 to 9.9 cores, as without them, and had 114 to 1,086 ms.
 That is inferred from the cores, and the policy's state was not recorded. The next step is to decide by the queue's depth as well: at depth 1,024 the latency of a subtask costs no rate.
 
+[A later trial](one-shard.md#the-rule-for-a-full-queue) confirmed the trap, and the size of a link's batches replaced the rule.
+
 ## Design of channels
 
 Channels let one shard do what two do with subtasks, on 10.5 cores instead of 14.5, and keep one shard's cost at low rates. They also
@@ -239,13 +241,3 @@ A link of protocol 5 has no numbers and no channels, and keeps today's subtask. 
 
 A volume keeps its shard count. Each shard's task decides by its own load, so a volume with many shards seldom opens a channel and
 does not change. Lower the default to one shard when one shard meets the rows at 80,000 and 256,000 writes/s, and reads as fast as two.
-
-### Three parts, in disjoint files
-
-The types of the first part are the interface, so land their signatures first.
-
-| Part | Files | Work |
-|---|---|---|
-| Protocol and rules | `protocol/src/{codec,message,version}.rs`, a new `replication/src/channels/`, `replication/src/replica/`, `simulator/` | The header, the three messages, the four types, the simulator's connections and the checker |
-| Daemons | `io/src/network/`, `io/src/event_loop/offload_policy.rs`, both `shard_task.rs`, `link_authorization.rs` and `descriptor_budget.rs`, `node/src/replica/host.rs`, end-to-end tests | Dialling, joining and closing; then the NBD task's 2 µs, and the default shard count |
-| Store | `store/src/{staging,log,checkpoint,index}/`, `store/src/{pacing,scheduler}.rs`, `store/src/space/retries.rs`, `io/src/disk/` | Bring the store's task to 1 µs: attribute its saturated windows, merge the frozen memtable in a subtask, make one disk request of a writeback group, and then stage in the channel |

@@ -188,6 +188,8 @@ So about half of these pauses come from the kernel's placement of threads: it qu
 
 ## What remains
 
+[one-shard.md](one-shard.md) continues from here. It restores polling for a writer at depth 1, and has the causes of the slower closed loops.
+
 - **The main job takes 4.1 cores, not 2.9.** One shard would save about 0.4 to 0.8, at a p99 over 2 ms on this CPU. The journal's loop on tmpfs takes 0.15 on each replica. Letting a writeback completion wait
   for the next batch saved 0.1 to 0.3 with injected latency; on a real disk that needs a change to the disk queue's wake-up, which is not built.
 - **Light volumes beside a saturating one are slower.** Their p50 was 1.11, 1.13 and 1.48 ms against 0.54 to 0.62, and their p99 4.8, 4.1 and 8.2 ms against 2.5, 7.3 and 3.0. The saturating volume
