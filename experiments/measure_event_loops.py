@@ -123,6 +123,10 @@ class Cluster:
         depth = name.removeprefix(workload)
         return [f"{bench} --workload {workload.replace('qd', 'write')} --queue-depth {depth}"]
 
+    def count_evictions(self) -> int:
+        volumes = json.loads(self.run_command("volume list --json"))
+        return sum(volume["eviction_count"] for volume in volumes)
+
     def sample_threads(self) -> dict[tuple[str, str], list[int]]:
         """Maps a node and a thread to its time on a core, its time in a run queue and its slices."""
         samples = {}
@@ -173,6 +177,7 @@ def format_reports(case: str, reports: list[dict[str, Any]]) -> str:
 
 def run_trial(cluster: Cluster, case: str, options: argparse.Namespace) -> str:
     commands = cluster.list_commands(case, options.duration)
+    previous_evictions = cluster.count_evictions()
     processes = [
         subprocess.Popen(command.split(), stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
         for command in commands
@@ -200,6 +205,10 @@ def run_trial(cluster: Cluster, case: str, options: argparse.Namespace) -> str:
     switch_rate = sum(values[2] for values in rates.values())
     result = f"{format_reports(case, reports)} c{cores:.2f}({controller_cores:.2f})"
     result += f" {switch_rate / 1000:.0f}kcs" + f" stolen{stolen_cores:.1f}" * (stolen_cores >= 0.1)
+    if eviction_count := cluster.count_evictions() - previous_evictions:
+        result += f" evicted{eviction_count}"
+    if exit_codes := [process.returncode for process in processes if process.returncode]:
+        result += f" failed{exit_codes}"
     for node in ("controller-1", "replica-1") if options.threads else ():
         loads = (values[0] / 1e7 for key, values in rates.items() if key[0] == node)
         result += f" {node[0]}:" + ",".join(f"{load:.0f}" for load in loads if load >= 3)
