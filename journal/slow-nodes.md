@@ -29,6 +29,7 @@ A controller sees only that one of its replicas is late. It cannot tell that rep
 - An idle member is a witness against stalled rebuilds, since its controller still reaches it. It is none against latency. Otherwise one volume whose rebuild fails for a reason of its own would mark its whole disk,
   or idle volumes would outvote the only busy one.
 - A controller that the others contradict about two or more nodes is marked itself. One contradiction marks nothing, because either end may be at fault, and that replica is replaced by its own grace period.
+- A late ping does not prove a slow link. With 2 s of disk latency under a saturating client, the pings were up to 4.5 s late, and the first version blamed the whole node. The manager now also reads the node's own device latencies.
 - Excess latency is relative, so it never shows a controller that is far from all of its replicas. For that the manager uses the write round trips that every report already had.
 
 The cost of a sweep follows the number of complaints, not the size of the fleet: a heartbeat indexes its own node's, and only the accused disks are visited.
@@ -49,7 +50,7 @@ would arrive after a fault of the whole network had already evicted a member of 
 ## Checks
 
 `slow_nodes.rs` in the manager's tests has each case on virtual time. With 100 volumes and a grace period of 10 s, a node that only the manager reaches has all 75 replacements placed within 13 s.
-`scripts/test-monitoring` slows a real disk under load, and waits for the alert.
+An end-to-end test slows a real disk under load and waits for its replacement, and `scripts/test-monitoring` waits for the alert.
 
 ## What remains
 

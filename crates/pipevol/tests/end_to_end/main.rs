@@ -45,6 +45,7 @@ mod restarts;
 mod rollback;
 mod schedules;
 mod security;
+mod slow_nodes;
 mod small_requests;
 mod snapshots;
 mod soak;

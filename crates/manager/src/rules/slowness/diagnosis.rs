@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use pipevol_protocol::{DiskId, SlownessCause, VolumeId};
+use pipevol_protocol::{DiskId, SlownessCause, Stage, VolumeId};
 
 use super::Subject;
 use crate::rules::cluster::Cluster;
@@ -15,6 +15,8 @@ use crate::rules::volumes::Volume;
 /// A controller whose writes take less is never slow, whatever the others measure.
 const MIN_SLOW_ROUND_TRIP: Duration = Duration::from_millis(10);
 const SLOW_ROUND_TRIP_FACTOR: u32 = 4;
+/// For the longest request in a disk's report. Its percentiles follow a slowdown only after the report's 10 s.
+const MIN_SLOW_DEVICE_LATENCY: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Symptom {
@@ -81,7 +83,8 @@ impl<'a> DiskVotes<'a> {
         let volumes = cluster.disks[&disk].volumes.iter().map(|id| &*cluster.volumes[id]);
         let volumes = volumes.filter(|volume| volume.is_available());
         let symptoms = volumes.clone().filter_map(|volume| find_symptom(cluster, volume, disk));
-        let mut votes = Self { symptom: symptoms.max(), ..Self::default() };
+        let symptom = select_symptom(symptoms.collect(), has_slow_device(cluster, disk));
+        let mut votes = Self { symptom, ..Self::default() };
         let counts_idle_members = votes.symptom.or(known) == Some(Symptom::StalledRebuilds);
         for volume in volumes {
             let has_symptom = find_symptom(cluster, volume, disk).is_some();
@@ -107,6 +110,31 @@ impl<'a> DiskVotes<'a> {
     pub fn is_prompt(&self) -> bool {
         !self.counts.is_empty() && !self.is_slow()
     }
+}
+
+/// The longest delay, with the cause that most volumes report. A link stops while its writes wait for a slow
+/// device, so its pings are late too, and only the node's own measurement shows the cause then.
+fn select_symptom(symptoms: Vec<Symptom>, has_slow_device: bool) -> Option<Symptom> {
+    let delays = Vec::from_iter(symptoms.iter().filter_map(|symptom| match *symptom {
+        Symptom::LateLink(delay) => Some((delay, true)),
+        Symptom::LateDisk(delay) => Some((delay, false)),
+        _ => None,
+    }));
+    let Some(&(delay, _)) = delays.iter().max() else { return symptoms.first().copied() };
+    let link_count = delays.iter().filter(|(_, is_link)| *is_link).count();
+    Some(match 2 * link_count > delays.len() && !has_slow_device {
+        true => Symptom::LateLink(delay),
+        false => Symptom::LateDisk(delay),
+    })
+}
+
+fn has_slow_device(cluster: &Cluster, disk: DiskId) -> bool {
+    let mut stages = cluster.get_disk_node(disk).session.iter().flat_map(|session| &session.stages);
+    stages.any(|report| {
+        report.scope.disk == Some(disk)
+            && matches!(report.stage, Stage::DeviceRead | Stage::DeviceWrite | Stage::DeviceSync)
+            && Duration::from_micros(report.latency.max_us) >= MIN_SLOW_DEVICE_LATENCY
+    })
 }
 
 fn find_symptom(cluster: &Cluster, volume: &Volume, disk: DiskId) -> Option<Symptom> {

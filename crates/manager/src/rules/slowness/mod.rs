@@ -166,7 +166,7 @@ fn record_finding(cluster: &mut Cluster, now: Instant, mut subject: Subject, fin
     match &subject {
         Subject::Disk(disk) => {
             let node = Subject::ReplicaNode(cluster.disks[disk].record.node.clone());
-            if cluster.slowness.marks.contains_key(&node) {
+            if cluster.slowness.marks.get(&node).is_some_and(|mark| mark.stage >= Stage::Marked) {
                 subject = node;
             }
         }
