@@ -30,7 +30,7 @@ These were decided on paper, apart from the ones with numbers further down.
 ## Design
 
 `CopyBudget` belongs to the controller node, and has a `Window` for each resource in use. A job holds a `CopyAccount`, which gets an equal share
-of each window that it uses, and may always have one transfer in flight. A transfer has a quarter of the share, from 16 to 256 KiB.
+of each window that it uses, and may always have one transfer in flight. A transfer has a quarter of the share, from 16 to 256 KiB, and never more than the share.
 
 Every 10 ms, or every two latencies, a window is multiplied by `(latency - delay + target) / latency`. Controllers that share a link all
 aim at the same queue, so they need not know of each other. A link's `delay` comes from pings, which pass the same sockets and event loops as a tenant's write and
@@ -153,10 +153,7 @@ A check used to have one scan in flight, because only its reply showed where the
 
 ## What remains
 
-- **The manager's repair rules** can count time without progress from `ReplicaStatistics::rebuild_progress_bytes`, in every report of a rebuilding replica. It is the highest cursor of the copy plus
-  that of the target's check, so an attempt that repeats lost work does not raise it. Keep its maximum for each placement: it is 0 between attempts and from a controller of 0.5.0, and restarts if the target is emptied.
-  It counts the volume's range, so it jumps over holes. It also stands still while a resumed attempt catches up below its old cursor. If that must count, accept a rise of `copied_bytes` within an attempt that has not failed.
-- **Admission** can be generous, since the budget now protects the tenants. Each stream still has 16 KiB in flight, which is 0.13 ms on 1 Gbit/s. A copy reads about equally from its sources, so charge each half.
+- The manager's side has since been built: see [repair-budget.md](repair-budget.md) and [slow-nodes.md](slow-nodes.md).
 - **Learners** must not be waited for. `throttle_writes` looks at `Role::Target`, so give a learner another role, or it will cost a saturating client up to a third of its rate.
 - **The slow-member detector** can use the pings of a copy, which come every 2 ms. It should allow a source the budget's target delay.
 - **Backups** read through an export, so they count as tenants and raise the floors. To charge one, run its reads as a job of the shard, with a `JobBudget`.

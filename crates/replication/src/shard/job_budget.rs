@@ -33,7 +33,9 @@ pub(super) struct BlockShare {
 impl BlockShare {
     /// The size of each of `transfer_count` transfers that fill the share.
     pub fn get_transfer_block_count(self, transfer_count: u64) -> u64 {
-        (self.limit_block_count / transfer_count).max(MIN_TRANSFER_BLOCK_COUNT)
+        // Each job may always have one transfer in flight, so many of them would exceed the window.
+        let min_block_count = self.limit_block_count.min(MIN_TRANSFER_BLOCK_COUNT);
+        (self.limit_block_count / transfer_count).max(min_block_count)
     }
 }
 
