@@ -96,6 +96,31 @@ writes wait for those turns, so rate and tail trade against each other: see the 
 target 3.3 s, most of it in the allocation of tmpfs pages. The next steps are to move the hashing and the comparison of scans to another task, or to let the target read from the sources directly, and to keep copies out of
 the target's staging ring. A check also raises the p99 on tmpfs, because its window follows only the disk's target of 2 ms while its reads run on the replica's event loop.
 
+## The median of the pings
+
+`PING_PERCENTILE = 50` was timed by itself, alternately with 85, on a 32-core VM with a load average of 73 to 169. The cluster had a higher priority than the other work. The switches are in
+`experiments/copy-speed-switches.patch`. Cells give each run's MiB/s, and then the tenant's p99 in ms.
+
+| Case | 85 | 50 |
+|---|---|---|
+| tmpfs, 2,000 writes/s, whose p99 was 3.0–6.6 before | 119, 417, 189; 8.5, 7.8, 6.9 | 340, 751, 214; 7.5, 7.6, 8.6 |
+| The check in those runs | 684, 852, 429 | 685, 1,262, 393 |
+| Round trip of about 2.5 ms, one run | 52; 11.5 | 77; 11.9 |
+
+So the median is 1.1 to 2.9 times as fast where cores are contended, and the noise there hides any cost to the tenant. The link model shows that cost: a queue of 2.2 ms on the distant link, which fails
+`copies_fill_a_link_and_keep_its_queue_short`. The quiet runs further down had 1,935 MiB/s at a p99 of 2.64 ms, against about 1,440 at 2.1 to 2.3. **The tenants come first, so it stays at 85.** The check was faster than the rebuild in every run.
+
+Scans of 512 versions with eight chunks and a disk target of 0.5 ms, together, lowered the p99 by 1.5 to 1.8 ms and the rate by 27 to 54%, and the check's by 60 to 70%. They were not kept.
+
+Each job had at least 16 KiB in flight, whatever its share. The manager now admits 16 small rebuilds on a disk, whose 32 shards would queue 4 ms on 1 Gbit/s. So a transfer may now be as small as one block. Beside four rebuilds,
+a neighbor's p50 was 2.9 ms with that change and 3.6 without, in one pair of runs, and its p99 was 12 ms in both.
+
+**What stands in the way of a neighbor's p99 of 2 ms** was not found. Ten variants of the percentile, the target delay and the sizes of scans and copies all gave 10 to 14 ms on that VM, against 1.7 to 6.4 before the rebuilds. The target link's queue,
+sampled with `tc`, had a median of 0.13 ms and a p99 of 2.4 ms in a run whose tenant had 11 ms. So most of the tail was not the queue that the window controls. In another run, the event loops' timers were 1.9 to 3.3 ms late at their p99. It needs a quiet machine.
+
+A profile of the tmpfs case under that load gave, for each GiB: 3.4 s on the target, of which 1.3 s allocated tmpfs pages; 3.2 s on the controller, of which 0.08 s hashed; and 1.25 s on each source. So moving the hashing to another
+task, as proposed above, would gain little. About a quarter of the controller's time was wake-ups and task switches, because its windows were small.
+
 ## What went wrong on the way
 
 1. **The shortest round trip is not the base.** In the simulator I raised a link's round trip from 0.2 to 3.2 ms after it had opened. The window took the 3 ms for its own

@@ -63,12 +63,12 @@ Each part by itself, at 1,100 and 3,000 MB/s. The switches are in `experiments/r
 | Four rebuilds for each node, and the least loaded disk, as in 0.5.0 | 3.3 / 6.6 / 7.2 | 14.1 / 24.8 / 35.2 |
 | Four for each node, with spreading | 4.0 / 6.8 / 7.7 | 13.6 / 22.8 / 32.2 |
 | The budget without spreading | 3.3 / 6.6 / 7.0 | 13.8 / 21.3 / 29.8 |
-| The budget and spreading, largest rebuild first | 4.0 / 6.8 / 7.6 | 13.3 / 21.2 / 29.3 |
+| **The budget and spreading, largest rebuild first** | 4.0 / 6.8 / 7.6 | 13.3 / 21.2 / 29.3 |
 | The same, with budgets that stay at their floors | 4.0 / 6.8 / 7.6 | 13.2 / 19.8 / 28.8 |
-| **The same as the fourth, smallest rebuild first** | 4.0 / 6.8 / 7.6 | 12.9 / 20.2 / 28.5 |
+| The same as the fourth, smallest rebuild first | 4.0 / 6.8 / 7.6 | 12.9 / 20.2 / 28.5 |
 
 The server's column differs only because the placement changes which volumes the lost server has. Most of the gain over the earlier model comes from the faster copy, and admission adds a sixth.
-I expected the largest rebuild first to shorten the total, and it did not, so the smallest now goes first; the first table was made before that change. A budget that grows gains nothing on these links, which its floor already fills.
+I expected the largest rebuild first to shorten the total, and it did not. It stays, because the other order changed which moves end first and raised the mean spread of the rebalancing test to 138 GiB. A budget that grows gains nothing on these links, which its floor already fills.
 It is kept for faster links and disks, where that is untested.
 
 ## Ready for separate machines

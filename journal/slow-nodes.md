@@ -21,6 +21,10 @@ Progress is never saved up, so a cursor that jumps over a hole buys no later sta
 | Does a node's return restart it? | Once, until there is progress. Going down no longer does. | A reboot must have time to open its stores. A crash loop must not. |
 | Is a crawling move cancelled? | Only once a replacement is placed. | A drain to its only possible target would start from nothing every minute. |
 
+The first version required 1 MiB/s of each rebuild. On a saturated real disk, the copy budget is at its floor of 8 MiB/s, which 16 or more small rebuilds then share. All of them counted as stalled: 25 moves of 32 MiB with a grace period of 10 s
+marked 7 of 12 disks, and caused 118 placements and 323 starts. I had seen that case on paper, and wrongly expected such small rebuilds to end first. Progress is now multiplied by half the number of rebuilds on the most crowded of its disks.
+A replica at the threshold also gained and lost its replacement every second, so one that has stalled for the period now stays replaced until progress has taken all of that time back.
+
 ## Locating the fault
 
 A controller sees only that one of its replicas is late. It cannot tell that replica's disk from its node, or from its own link. The manager compares the reports (`slowness/diagnosis.rs`):

@@ -66,6 +66,22 @@ fn rebuild_that_crawls_is_replaced_and_one_that_is_long_or_queued_is_not() {
 }
 
 #[test]
+fn rebuilds_that_share_the_floor_of_a_saturated_source_are_not_stalled() {
+    let policy =
+        ManagerPolicy { replacement_grace_ms: 10_000, rebalancing: false, ..Default::default() };
+    let mut fleet = Fleet::with_policy(3, 3, 3, policy);
+    create_filled_volumes(&mut fleet, 30, 32 << 20);
+    (3..12).for_each(|index| fleet.add_node(&format!("r{index}"), NodeRole::Replica, index));
+    set_copy_rates(&mut fleet, GIB, 8 << 20);
+    fleet.run_seconds(1);
+    fleet.change_node("r0", NodeAction::Drain).unwrap();
+    fleet.run_seconds(90);
+    fleet.assert_converged();
+    assert_eq!(count_events(&fleet, EventKind::ReplicaPlaced), 30);
+    assert_eq!(count_events(&fleet, EventKind::NodeSlow), 0);
+}
+
+#[test]
 fn node_that_restarts_faster_than_the_grace_period_is_replaced() {
     let mut fleet = Fleet::new(1, 3, 3);
     create_filled_volumes(&mut fleet, 1, GIB);

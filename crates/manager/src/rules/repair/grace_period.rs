@@ -20,7 +20,8 @@ use crate::rules::volumes;
 const URGENT_GRACE_PERIOD: Duration = Duration::from_secs(2);
 /// A rebuild that runs or is queued has at least this long, also if the grace period is shorter.
 const MIN_STALL_DURATION: Duration = Duration::from_secs(10);
-/// This much progress takes one second back. It is an eighth of the floor of a controller's window.
+/// This much progress takes one second back. It is an eighth of the floor of a controller's window. Rebuilds that
+/// share a disk share that floor, so together they need only twice this.
 const MIN_PROGRESS_BYTES_PER_SECOND: u32 = 1 << 20;
 /// After this many attempts that did not raise the cursor, copied bytes are taken for repeated work.
 const MAX_FAILED_ATTEMPT_COUNT: u32 = 2;
@@ -31,6 +32,9 @@ pub(super) struct GraceTimer {
     failed_duration: Duration,
     /// The time for which the replica was reachable, and its rebuild made too little progress.
     stalled_duration: Duration,
+    /// `stalled_duration` has exceeded the period, and has not been zero since. Otherwise a rebuild at the
+    /// threshold would get a replacement and lose it again every second.
+    has_stall_expired: bool,
     /// What the progress since the previous sweep takes back.
     credit: Duration,
     /// The highest reported progress.
@@ -43,7 +47,8 @@ pub(super) struct GraceTimer {
 
 impl GraceTimer {
     /// `copied_bytes` are those since the previous call. They count for an attempt that catches up below its cursor.
-    pub fn record_progress(&mut self, progress_bytes: u64, copied_bytes: u64) {
+    /// `sharing_count` is the most rebuilds that run on one of this rebuild's disks.
+    pub fn record_progress(&mut self, progress_bytes: u64, copied_bytes: u64, sharing_count: u64) {
         let mut bytes = progress_bytes.saturating_sub(self.progress_bytes);
         if self.failed_attempt_count < MAX_FAILED_ATTEMPT_COUNT {
             bytes = bytes.max(copied_bytes);
@@ -52,7 +57,8 @@ impl GraceTimer {
             (self.progress_bytes, self.failed_attempt_count) = (progress_bytes, 0);
             self.has_returned = false;
         }
-        self.credit = Duration::from_secs(bytes) / MIN_PROGRESS_BYTES_PER_SECOND;
+        let scaled_bytes = bytes.max(bytes.saturating_mul(sharing_count) / 2);
+        self.credit = Duration::from_secs(scaled_bytes) / MIN_PROGRESS_BYTES_PER_SECOND;
     }
 }
 
@@ -63,7 +69,8 @@ impl Repair {
         rebuild.has_timed_out = false;
         let timer = &mut rebuild.grace_timer;
         if !std::mem::replace(&mut timer.has_returned, true) {
-            (timer.failed_duration, timer.stalled_duration) = Default::default();
+            (timer.failed_duration, timer.stalled_duration, timer.has_stall_expired) =
+                Default::default();
         }
     }
 
@@ -93,7 +100,7 @@ impl Rebuild {
 
 pub(super) fn has_exceeded_grace_period(cluster: &Cluster, id: VolumeId, disk: DiskId) -> bool {
     cluster.repair.rebuilds.get(&(id, disk)).is_some_and(|Rebuild { grace_timer, .. }| {
-        grace_timer.stalled_duration > cluster.term.get_replacement_grace().max(MIN_STALL_DURATION)
+        grace_timer.has_stall_expired
             || grace_timer.failed_duration > select_grace_period(cluster, id, disk)
     })
 }
@@ -184,15 +191,20 @@ pub(super) fn age_rebuilds(cluster: &mut Cluster) {
         let has_disk_progress = disk_progress.get(&disk).copied();
         let delays = measure_delays(cluster, key, has_disk_progress);
         // Without a bound, a replica that recovers would need as much progress as it has been absent.
-        let max_duration =
-            cluster.term.get_replacement_grace().max(MIN_STALL_DURATION) + SWEEP_INTERVAL;
+        let stall_period = cluster.term.get_replacement_grace().max(MIN_STALL_DURATION);
+        let max_duration = stall_period + SWEEP_INTERVAL;
         let rebuild = cluster.repair.rebuilds.get_mut(&key).expect("a listed rebuild exists");
         let GraceTimer { failed_duration, stalled_duration, credit, .. } = &mut rebuild.grace_timer;
-        let is_waiting = delays == [Duration::ZERO; 2] && has_disk_progress == Some(true);
+        // Only its own progress returns a replica that has a replacement.
+        let is_waiting =
+            !had_exceeded && delays == [Duration::ZERO; 2] && has_disk_progress == Some(true);
         let credit = if is_waiting { SWEEP_INTERVAL.max(*credit) } else { *credit };
         for (duration, delay) in [failed_duration, stalled_duration].into_iter().zip(delays) {
             *duration = duration.saturating_add(delay).saturating_sub(credit).min(max_duration);
         }
+        let timer = &mut rebuild.grace_timer;
+        timer.has_stall_expired = timer.stalled_duration > stall_period
+            || (timer.has_stall_expired && !timer.stalled_duration.is_zero());
         rebuild.has_timed_out &= rebuild.grace_timer.credit < SWEEP_INTERVAL;
         if has_exceeded_grace_period(cluster, id, disk) != had_exceeded {
             cluster.repair.queue_repair(&cluster.volumes, id);

@@ -1,5 +1,6 @@
 //! Tracks each placed replica outside its volume's healthy set, and measures what it copies.
 
+use std::collections::BTreeMap;
 use std::time::Instant;
 
 use pipevol_protocol::{DiskId, ReplicaState, VolumeId};
@@ -95,9 +96,23 @@ impl Repair {
     }
 }
 
+/// For each disk, the running rebuilds that read or write it.
+fn count_running_rebuilds(cluster: &Cluster) -> BTreeMap<DiskId, u64> {
+    let mut counts = BTreeMap::new();
+    for (id, target) in cluster.repair.rebuilds.keys() {
+        let volume = &cluster.volumes[id];
+        let disks = volume.record.membership.healthy_set.iter().chain([target]);
+        for disk in disks.filter(|_| volume.is_rebuilding(*target)) {
+            *counts.entry(*disk).or_default() += 1;
+        }
+    }
+    counts
+}
+
 /// Call this in each sweep, after the reservations are updated.
 pub(super) fn measure_rebuilds(cluster: &mut Cluster) {
     cluster.repair.budgets.start_sweep();
+    let running_counts = count_running_rebuilds(cluster);
     for key @ (id, disk) in Vec::from_iter(cluster.repair.rebuilds.keys().copied()) {
         let volume = &cluster.volumes[&id];
         let status = volume.get_replica_status(disk);
@@ -109,7 +124,9 @@ pub(super) fn measure_rebuilds(cluster: &mut Cluster) {
             let percent = u64::from(status.rebuild_percent.unwrap_or(0));
             status.statistics.rebuild_progress_bytes.max(volume.record.size_bytes / 100 * percent)
         });
-        rebuild.grace_timer.record_progress(progress_bytes, bytes);
+        let disks = volume.record.membership.healthy_set.iter().chain([&disk]);
+        let sharing_count = disks.filter_map(|disk| running_counts.get(disk)).max();
+        rebuild.grace_timer.record_progress(progress_bytes, bytes, *sharing_count.unwrap_or(&1));
         if cluster.disks[&disk].is_usable() {
             let (path, repair) = (CopyPath::new(cluster, id, disk), &mut cluster.repair);
             repair.budgets.record_copied_bytes(&path, bytes);
