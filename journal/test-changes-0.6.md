@@ -76,3 +76,6 @@ Another model, which wrote none of them, read 9217852 and each later commit that
 | 1e6702bb runs one clone's load for 60 s instead of 30, and kills a manager that a test had paused | Both are set-ups that the faster eviction changed. The assertions are unchanged. The first no longer shows the deletion within 30 s, which nothing promises. |
 | 3c34427f lets a link fail at a gap | Right, and narrow: the missing frame must have taken a channel that ended before its join. A failed link executes nothing further. |
 | 47da8af6 waits for healthy base volumes, and verifies them | Stricter. |
+| 68867b6f turns the scrub off in `member_that_is_somewhat_slower_than_its_loaded_peers_is_not_evicted`, and runs ten seeds | A narrower workload. With the scrub, 6 of 200 seeds evicted a member that runs for 0.1 ms in each round, and so needs over 5 s for one scrub step. That eviction remains, and no test covers it. |
+| be23d0f6 expects a small store's checkpoint to spread over two fifths of its writes | This follows the new pacing. It allows a higher peak cost for small stores, and now bounds it from both sides. |
+| 00f9d521 compares file identities only by equality | Right: each disk has its own. |
