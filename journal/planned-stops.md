@@ -43,7 +43,7 @@ volume during the stop still waits for the eviction.
 
 fio verified random writes through a reconnecting `qemu-nbd` during 10 restarts of a five-node local cluster with TLS, on ext4, with a debug build on an overloaded 32-core VM.
 It saw no error in 124,928 writes, and its longest write took 1,025 ms. A roll took 7.7 to 14.7 s. In a separate run, no daemon had opened a descriptor that would survive `exec`.
-Nothing here has run under systemd yet. The process keeps its state as an I/O flusher but not the capability, so it logs at each restart that it lacks `CAP_SYS_RESOURCE`.
+That run predates the [handover](handover.md), which keeps the connections. The process keeps its state as an I/O flusher but not the capability, so it logs at each restart that it lacks `CAP_SYS_RESOURCE`.
 
 ## The takeover's decision
 
@@ -52,8 +52,3 @@ evidence to a verdict, and `takeover.rs` executes that. The inspection of damage
 
 Both versions ran seeds 77,000,000,000 to 77,000,003,999, with 12,415 takeovers and 96 salvages. Their summaries were identical: 90,753,129 events, 1,331,725
 successful requests and the counts of 114 rare paths. No seed refuted a recorded loss, so only scripted tests cover that verdict.
-
-## What remains
-
-The controller's handover and live migration are not started, so a controller's restart closes its connections and both commands ask first. The handover belongs
-between `RestartTrigger`'s check and its `exec`. `systemctl reload` waits for it, because SIGHUP would otherwise disconnect clients without that question.

@@ -14,7 +14,7 @@ LIGHT_VOLUME_COUNT = 14
 LIGHT_IOPS = 500
 WARMUP_S = 2
 NODE_ARGUMENTS = ["--node", "controller-1"]
-SECONDS_PER_ROUND = {"cluster": 12}
+SECONDS_PER_ROUND = {"cluster": 20}
 
 
 def run_scenario(cluster: TemporaryCluster, options: argparse.Namespace) -> dict[str, float]:
