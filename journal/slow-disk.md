@@ -182,6 +182,8 @@ Each of 23 deliberate bugs disabled one rule of this entry, of [the flush path](
 - The flush target, the write p99 with one shard, and three clean trials of 60 s on the final version.
 - A stall of 500 ms on both of two members still delays writes by tens of milliseconds at 256,000/s.
 - A saturating writer still builds a backlog of 2 s before it is slowed down, and its volume's flushes wait for that. In 0.5.0 the backlog was at most 32 MiB.
+- A batch without allocated slots still waits for the whole backlog. Steady trials had none, but a run of 40 s that began on a young volume and had six restarts of the replica had 7,000, probably because a
+  store that has just opened knows of no allocated space. A slow period at such a time would reach the writes.
 - A volume covers a stall only for a quarter of its data, and only for a sixteenth of the disk's free space.
 - A device that completes under about 4 MiB/s needs over 5 s for one sync behind the window, and counts as dead beside faster members.
 - On tmpfs, writeback is still one `pwritev` for each run. [Subtasks](channels.md) move it off the store's task under load.

@@ -67,6 +67,9 @@ stages the batch itself, so no safety rule depends on the subtask:
 Copies from several channels reach the store out of their order in the ring. The quota counted each move between chunks, and would have taken a long backlog for a full ring. It now ignores
 a return to a recent chunk. I found that by reading.
 
+The store's crash tests pass two thirds of their requests through a copy, and the simulator half of its larger frames. A real replica with one copy was killed six times under 139,000 writes/s
+with subtasks. It resumed at its position each time, and the reads that the client checked were right.
+
 ### Checkpoints
 
 A store got a slice of 80 µs of estimated work for 128 blocks. A merge step is estimated at 69 µs, so each slice ran two, and nobody charged the excess. A store of 2 GiB therefore did
