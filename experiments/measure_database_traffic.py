@@ -18,10 +18,12 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
-MIB = 1 << 20
+# A store is idle 10 s after its last write.
+IDLE_S = 12
 SEQUENTIAL = "--distribution sequential --request-size 1M --queue-depth 8"
 SCAN = f"--workload read {SEQUENTIAL}"
 LOG_WRITER = "--workload flush --distribution sequential --request-size 8K --queue-depth 1"
+MAIN_JOB = "--rate 80000 --flush-rate 500"
 LIGHT_READER = "--workload read --rate 1000"
 # The cases that are one load on an aged volume, as flags of `pipevol bench` and of fio.
 SIMPLE_CASES = {
@@ -33,11 +35,12 @@ SIMPLE_CASES = {
     "r64": ("--workload read", "--rw=randread --bs=4k --iodepth=64"),
     "mix": ("--workload mixed", "--rw=randrw --rwmixread=70 --bs=4k --iodepth=64"),
     "scan": (SCAN, "--rw=read --bs=1m --iodepth=8"),
+    "scan1": (SCAN.replace("depth 8", "depth 1"), "--rw=read --bs=1m --iodepth=1"),
     "seqw": (SEQUENTIAL, "--rw=write --bs=1m --iodepth=8"),
 }
 CASE_HELP = f"""{", ".join(SIMPLE_CASES)} (one load on an aged volume; a scan follows seqw); mixlog (a 70/30 mix beside a log
 writer); rbulk and logbulk (reads or a log writer beside 1 MiB writes); rscan (reads beside a scan); burst (the first 200 ms after
-12 s of idle time); fresh (a scan and sequential writes, without aging); rescan (scans after 12 s of
+12 s of idle time); pause (the same after 1 s); fresh (a scan and sequential writes, without aging); rescan (scans after 12 s of
 idle time). The suffix /v selects vhost-user-blk, and /f fio, which has a volume of its own."""
 
 
@@ -151,7 +154,7 @@ def measure_cores(cluster: Cluster, run_load: Callable[[], str]) -> str:
 
 def run_simple_case(volume: Volume, name: str, uses_fio: bool) -> str:
     (bench_flags, fio_flags), duration_s = SIMPLE_CASES[name], volume.cluster.options.duration
-    is_bulk = name in ("scan", "seqw")
+    is_bulk = name in ("scan", "scan1", "seqw")
     if not uses_fio:
         return format_report(
             volume.run_bench(bench_flags, duration_s, 0 if is_bulk else 0.3), is_bulk
@@ -178,10 +181,11 @@ def run_case(cluster: Cluster, case: str) -> str:
         return " ".join(run_simple_case(volume, load, suffix == "f") for load in ("scan", "seqw"))
     volume.age()
     volume.is_aged = name not in ("seqw", "rbulk", "logbulk", "rescan")
-    if name in ("burst", "rescan"):
-        time.sleep(12)
-    if name == "burst":
-        return format_report(volume.run_bench("--rate 80000 --flush-rate 500", 0.2))
+    if name == "pause":
+        volume.run_bench(MAIN_JOB, 2)
+        time.sleep(1)
+    if name in ("burst", "pause"):
+        return format_report(volume.run_bench(MAIN_JOB, 0.2))
     if name == "rescan":
         return " ".join(run_simple_case(volume, "scan", suffix == "f") for _ in range(4))
     if name == "seqw":
@@ -210,6 +214,11 @@ def main() -> None:
     with contextlib.ExitStack() as stack:
         clusters = [stack.enter_context(start_cluster(e, options)) for e in options.executables]
         for case in options.cases.split() * options.rounds:
+            name, _, suffix = case.partition("/")
+            if name in ("burst", "rescan"):
+                for cluster in clusters:
+                    cluster.find_or_create_volume(suffix).age()
+                time.sleep(IDLE_S)
             print(case, " | ".join(run_case(cluster, case) for cluster in clusters), flush=True)
 
 

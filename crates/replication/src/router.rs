@@ -25,6 +25,8 @@ const MAX_BLOCK_STATUS_BYTES: u64 = 4 << 30;
 /// A longer write becomes several mutations. A replica then stores one while the next is in transit, and
 /// other requests can pass between them.
 const MAX_MUTATION_BLOCKS: u64 = 32;
+/// The parts of a longer read go to several members.
+const MAX_READ_BLOCKS: u64 = 64;
 
 #[derive(Clone, Copy, Debug)]
 pub struct RouterConfig {
@@ -336,10 +338,7 @@ impl<C> RequestRouter<C> {
                 let bytes = data.split_to(remaining.min(BLOCK_BYTES - in_block) as usize);
                 Change::Partial { block, offset: in_block as usize, bytes, is_trim_edge }
             } else {
-                let block_count = clamp_to_stripe(offset, round_down(remaining)) / BLOCK_BYTES;
-                // Equal parts leave no remainder that a shard would take for a small write.
-                let part_count = block_count.div_ceil(MAX_MUTATION_BLOCKS);
-                let length = block_count.div_ceil(part_count) * BLOCK_BYTES;
+                let length = get_part_bytes(offset, round_down(remaining), MAX_MUTATION_BLOCKS);
                 let data = BlockData::new(data.split_to(length as usize));
                 Change::Whole(Mutation::Write { first_block: block, data })
             };
@@ -369,7 +368,7 @@ impl<C> RequestRouter<C> {
         let Range { mut start, end } = round_outward(&range);
         while start < end {
             let (shard, block) = self.striping.locate_block(start);
-            let length = clamp_to_stripe(start, end - start);
+            let length = get_part_bytes(start, end - start, MAX_READ_BLOCKS);
             let (view, range) = (self.config.view, block..block + length / BLOCK_BYTES);
             self.submit_part(
                 key,
@@ -446,6 +445,13 @@ impl<C> RequestRouter<C> {
         };
         self.actions.push_back(RouterAction::Complete { context, result });
     }
+}
+
+/// The length of the first part of the whole blocks in `length` bytes at `offset`. Equal parts leave no
+/// remainder that a shard would take for a small request.
+fn get_part_bytes(offset: u64, length: u64, max_block_count: u64) -> u64 {
+    let block_count = clamp_to_stripe(offset, length) / BLOCK_BYTES;
+    block_count.div_ceil(block_count.div_ceil(max_block_count)) * BLOCK_BYTES
 }
 
 #[cfg(test)]

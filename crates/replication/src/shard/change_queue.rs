@@ -5,20 +5,15 @@
 //! them is in flight. Other changes pass them, unless they overlap. See `journal/bulk-writes.md`.
 
 use std::collections::VecDeque;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use pipevol_protocol::Sequence;
 
+use super::bulk_window::BulkWindow;
 use super::log::{MutationLog, count_data_blocks};
 use super::write_fence::QueuedChange;
 use crate::exchange::Change;
 
-/// Bulk writes are limited for this long after a small request.
-const LIMIT_PERIOD: Duration = Duration::from_millis(500);
-/// The queueing delay that bulk writes may add, besides half of their base latency.
-const TARGET_DELAY: Duration = Duration::from_micros(300);
-/// A standing queue would pass for base latency, so the window starts again from its minimum this often.
-const BASE_LATENCY_LIFETIME: Duration = Duration::from_secs(1);
 /// Bounds the search for overlaps. Further changes wait in order.
 const MAX_DEFERRED_COUNT: usize = 512;
 
@@ -28,63 +23,27 @@ struct SequencedWrite {
     sequenced_at: Instant,
 }
 
-/// Sizes the bulk writes in flight by their own latency.
-struct BulkWindow {
-    min_block_count: u64,
-    limit_block_count: u64,
-    in_flight: VecDeque<SequencedWrite>,
-    in_flight_block_count: u64,
-    /// The lowest latency since that instant.
-    base_latency: Option<(Instant, Duration)>,
-}
-
-impl BulkWindow {
-    fn has_capacity(&self) -> bool {
-        self.in_flight_block_count < self.limit_block_count
-    }
-
-    fn record_commit(&mut self, now: Instant, write: &SequencedWrite) {
-        let latency = now - write.sequenced_at;
-        if self.base_latency.take_if(|(since, _)| *since + BASE_LATENCY_LIFETIME <= now).is_some() {
-            self.limit_block_count = self.min_block_count;
-        }
-        let (_, base_latency) = self.base_latency.get_or_insert((now, latency));
-        *base_latency = latency.min(*base_latency);
-        let step = write.block_count.div_ceil(4);
-        if latency > *base_latency * 3 / 2 + TARGET_DELAY {
-            self.limit_block_count =
-                self.limit_block_count.saturating_sub(step).max(self.min_block_count);
-        } else if 2 * self.in_flight_block_count > self.limit_block_count {
-            self.limit_block_count += step;
-        }
-    }
-}
-
 pub(super) struct ChangeQueue {
     arrived: VecDeque<QueuedChange>,
     /// They precede every change in `arrived` that they overlap.
     deferred: VecDeque<QueuedChange>,
     min_bulk_block_count: u64,
-    small_request_at: Option<Instant>,
     window: BulkWindow,
+    /// The bulk writes that were sequenced while `window` was limiting.
+    in_flight: VecDeque<SequencedWrite>,
+    in_flight_block_count: u64,
 }
 
 impl ChangeQueue {
     /// A request is bulk if it fills half of a frame of `frame_block_count` blocks.
     pub fn new(frame_block_count: u64) -> Self {
-        let min_block_count = 4 * frame_block_count;
         Self {
             arrived: VecDeque::new(),
             deferred: VecDeque::new(),
             min_bulk_block_count: (frame_block_count / 2).max(2),
-            small_request_at: None,
-            window: BulkWindow {
-                min_block_count,
-                limit_block_count: min_block_count,
-                in_flight: VecDeque::new(),
-                in_flight_block_count: 0,
-                base_latency: None,
-            },
+            window: BulkWindow::new(4 * frame_block_count),
+            in_flight: VecDeque::new(),
+            in_flight_block_count: 0,
         }
     }
 
@@ -104,7 +63,7 @@ impl ChangeQueue {
     /// A client has asked to read or write `block_count` blocks.
     pub fn record_request(&mut self, now: Instant, block_count: u64) {
         if (1..self.min_bulk_block_count).contains(&block_count) {
-            self.small_request_at = Some(now);
+            self.window.record_small_request(now);
         }
     }
 
@@ -119,7 +78,7 @@ impl ChangeQueue {
     }
 
     pub fn pop_front(&mut self, now: Instant) -> Option<QueuedChange> {
-        let must_wait = !self.window.has_capacity() && self.is_limiting(now);
+        let must_wait = !self.window.has_capacity(now, self.in_flight_block_count);
         let is_deferred = |queued: &QueuedChange| {
             must_wait && count_written_blocks(queued) >= self.min_bulk_block_count
         };
@@ -138,13 +97,9 @@ impl ChangeQueue {
 
     /// A client's write of `block_count` blocks has got `sequence`.
     pub fn record_sequence(&mut self, now: Instant, sequence: Sequence, block_count: u64) {
-        if block_count >= self.min_bulk_block_count && self.is_limiting(now) {
-            self.window.in_flight_block_count += block_count;
-            self.window.in_flight.push_back(SequencedWrite {
-                sequence,
-                block_count,
-                sequenced_at: now,
-            });
+        if block_count >= self.min_bulk_block_count && self.window.is_limiting(now) {
+            self.in_flight_block_count += block_count;
+            self.in_flight.push_back(SequencedWrite { sequence, block_count, sequenced_at: now });
         }
     }
 
@@ -153,14 +108,15 @@ impl ChangeQueue {
         let is_finished = |write: &mut SequencedWrite| {
             write.sequence <= log.committed_sequence() || log.entry_count() == 0
         };
-        while let Some(write) = self.window.in_flight.pop_front_if(is_finished) {
-            self.window.record_commit(now, &write);
-            self.window.in_flight_block_count -= write.block_count;
+        while let Some(write) = self.in_flight.pop_front_if(is_finished) {
+            self.window.record_completion(
+                now,
+                write.sequenced_at,
+                write.block_count,
+                self.in_flight_block_count,
+            );
+            self.in_flight_block_count -= write.block_count;
         }
-    }
-
-    fn is_limiting(&self, now: Instant) -> bool {
-        self.small_request_at.is_some_and(|request_at| now < request_at + LIMIT_PERIOD)
     }
 }
 

@@ -5,6 +5,7 @@
 
 mod blocked_writes;
 mod broadcast;
+mod bulk_window;
 mod change_queue;
 mod chunk;
 mod commands;
@@ -243,6 +244,7 @@ impl ShardController {
             }
             ShardOperation::Read { kind, view, range } => {
                 self.queued_changes.record_request(now, range.end - range.start);
+                self.reads.record_request(now, range.end - range.start);
                 let reader = Reader::Client(requester, self.replicas.rounds.add_read());
                 self.reads.insert(reader, kind, view, range);
             }

@@ -11,6 +11,7 @@ use pipevol_protocol::{
 use slotmap::SlotMap;
 use smallvec::SmallVec;
 
+use super::bulk_window::BulkWindow;
 use super::log::MutationLog;
 use super::peer::{LinkState, Peer};
 use super::read_window::ReadWindow;
@@ -29,6 +30,9 @@ const BATCH_BLOCK_COUNT: u64 = 6;
 const MIN_BULK_BLOCK_COUNT: u64 = 16;
 /// Bounds the bulk reads in flight, and so the bytes in front of an acknowledgement or a ping on a link.
 const MAX_BULK_BLOCK_COUNT: u64 = 1024;
+
+/// The least of that while the shard also has small reads.
+const MIN_BULK_WINDOW_BLOCK_COUNT: u64 = 256;
 
 slotmap::new_key_type! { pub(super) struct ReadKey; }
 
@@ -63,6 +67,22 @@ pub(super) struct FinishedRead {
     pub result: Result<ShardOutput, OperationError>,
 }
 
+struct BulkReads {
+    waiting: VecDeque<ReadKey>,
+    started: Vec<(ReadKey, Instant, u64)>,
+    window: BulkWindow,
+}
+
+impl Default for BulkReads {
+    fn default() -> Self {
+        Self {
+            waiting: VecDeque::new(),
+            started: Vec::new(),
+            window: BulkWindow::new(MIN_BULK_WINDOW_BLOCK_COUNT),
+        }
+    }
+}
+
 #[derive(Default)]
 pub(super) struct ReadTable {
     reads: SlotMap<ReadKey, Read>,
@@ -72,8 +92,7 @@ pub(super) struct ReadTable {
     retried: VecDeque<ReadKey>,
     /// Their hedge timers have expired.
     late: VecDeque<ReadKey>,
-    waiting_bulk_reads: VecDeque<ReadKey>,
-    started_bulk_reads: Vec<ReadKey>,
+    bulk: BulkReads,
     hedge_timers: VecDeque<(Instant, ReadKey)>,
     /// Reads with a result, which wait for their barrier or for their round.
     answered: VecDeque<ReadKey>,
@@ -113,11 +132,18 @@ impl ReadTable {
         };
         let key = self.reads.insert(read);
         if is_bulk {
-            self.waiting_bulk_reads.push_back(key)
+            self.bulk.waiting.push_back(key)
         } else {
             self.unsent.push_back(key)
         }
         key
+    }
+
+    /// A client has asked to read `block_count` blocks.
+    pub fn record_request(&mut self, now: Instant, block_count: u64) {
+        if block_count < MIN_BULK_BLOCK_COUNT {
+            self.bulk.window.record_small_request(now);
+        }
     }
 
     pub fn cancel(&mut self, key: ReadKey) {
@@ -129,9 +155,7 @@ impl ReadTable {
             Reader::Client(requester, _) => now < requester.deadline,
             Reader::Merge => true,
         });
-        for queue in
-            [&mut self.unsent, &mut self.retried, &mut self.late, &mut self.waiting_bulk_reads]
-        {
+        for queue in [&mut self.unsent, &mut self.retried, &mut self.late, &mut self.bulk.waiting] {
             queue.retain(|key| self.reads.contains_key(*key));
         }
     }
@@ -146,7 +170,7 @@ impl ReadTable {
     /// Queues the reads that a change of links or members has left without an outstanding query.
     pub fn requeue_interrupted_reads(&mut self, replicas: &ReplicaSet) {
         let waiting = BTreeSet::from_iter(
-            self.waiting_bulk_reads.iter().chain(&self.unsent).chain(&self.retried).copied(),
+            self.bulk.waiting.iter().chain(&self.unsent).chain(&self.retried).copied(),
         );
         for (key, read) in self
             .reads
@@ -160,29 +184,39 @@ impl ReadTable {
         }
     }
 
-    fn start_bulk_reads(&mut self) {
-        let count_blocks = |key: &ReadKey| {
-            self.reads
-                .get(*key)
-                .filter(|read| read.result.is_none())
-                .map_or(0, |read| read.range.end - read.range.start)
-        };
-        self.started_bulk_reads.retain(|key| count_blocks(key) > 0);
-        let mut block_count: u64 = self.started_bulk_reads.iter().map(count_blocks).sum();
-        while let Some(key) =
-            self.waiting_bulk_reads.pop_front_if(|_| block_count < MAX_BULK_BLOCK_COUNT)
-        {
-            block_count += count_blocks(&key);
-            self.started_bulk_reads.push(key);
-            self.unsent.push_back(key);
+    fn advance_bulk_reads(&mut self, now: Instant) {
+        let BulkReads { waiting, started, window } = &mut self.bulk;
+        let mut in_flight_count: u64 = started.iter().map(|(.., block_count)| block_count).sum();
+        started.retain(|&(key, started_at, block_count)| {
+            let is_pending = self.reads.get(key).is_some_and(|read| read.result.is_none());
+            if !is_pending {
+                window.record_completion(now, started_at, block_count, in_flight_count);
+                in_flight_count -= block_count;
+            }
+            is_pending
+        });
+        while let Some(&key) = waiting.front() {
+            if let Some(read) = self.reads.get(key) {
+                // The copy budget paces the backups, which read snapshots.
+                let has_capacity =
+                    read.view != View::Head || window.has_capacity(now, in_flight_count);
+                if in_flight_count >= MAX_BULK_BLOCK_COUNT || !has_capacity {
+                    break;
+                }
+                let block_count = read.range.end - read.range.start;
+                in_flight_count += block_count;
+                started.push((key, now, block_count));
+                self.unsent.push_back(key);
+            }
+            waiting.pop_front();
         }
     }
 
     /// Sends each queued read to the least loaded member that it has not asked yet, as far as the read
     /// windows allow.
     pub fn dispatch_reads(&mut self, now: Instant, replicas: &mut ReplicaSet, log: &MutationLog) {
-        if !self.waiting_bulk_reads.is_empty() {
-            self.start_bulk_reads();
+        if !(self.bulk.waiting.is_empty() && self.bulk.started.is_empty()) {
+            self.advance_bulk_reads(now);
         }
         let hedge_delay = MIN_HEDGE_DELAY + 3 * self.mean_latency;
         let queues =

@@ -1,4 +1,4 @@
-//! Small requests beside large writes of the same volume.
+//! Small requests beside large requests of the same volume.
 
 use std::time::Duration;
 
@@ -83,5 +83,38 @@ fn trim_does_not_pass_a_bulk_write_that_it_overlaps() -> CheckResult {
     simulation.submit_request(trim);
     simulation.wait_for_replies()?;
     assert!(simulation.read_block(last_block)?.iter().all(|byte| *byte == 0));
+    Ok(())
+}
+
+#[test]
+fn small_read_passes_a_scan_that_saturates_the_disks() -> CheckResult {
+    let volume = VolumeConfig { shard_count: 1, ..Default::default() };
+    let mut simulation = start_empty_volume(ClusterConfig::default(), volume)?;
+    // In descending order, each write becomes a run of its own.
+    let length = 16 * BLOCK_BYTES;
+    for offset in (0..4 * STRIPE_BYTES / length).rev().map(|index| index * length) {
+        simulation
+            .execute_request(Request::Write { offset, length, is_durable: false })?
+            .expect("the write succeeds");
+    }
+    simulation.run_for(WRITEBACK_TIME)?;
+    let read_interval = 2 * MILLISECOND;
+    for node in REPLICAS {
+        simulation
+            .cluster
+            .set_disk_faults(node, DiskFaults { read_interval, ..Default::default() });
+    }
+    simulation.read_block(0)?;
+    for stripe in 0..4 {
+        simulation
+            .submit_request(Request::Read { offset: stripe * STRIPE_BYTES, length: STRIPE_BYTES });
+    }
+    simulation.run_for(MILLISECOND)?;
+    simulation.submit_request(build_read(1));
+    simulation.wait_for_replies()?;
+    let completions = simulation.cluster.list_completions();
+    let latency = completions.iter().find(|done| done.request == build_read(1)).unwrap().latency;
+    // With 4 MiB in flight, each disk has 16 reads or more.
+    assert!(latency < 12 * read_interval, "the read took {latency:?}");
     Ok(())
 }
