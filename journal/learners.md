@@ -45,6 +45,12 @@ do, the writes pause for up to a third of the time. That stops for good once it 
 
 The first version judged that gain by the excess latency of the oldest write. That reacts only after the lag itself has passed, so one of two shards gave up just as it began to work. It now counts mutations.
 
+It also paused each shard by itself, with the throttle of a rebuild's target. That passed its scenario only while the two shards happened to be in phase: after a change of the write batcher, one
+filled the link whenever the other paused, and the lag stayed at 360 ms. The shards now pause for the same 100 ms of each 300, counted from the eviction. A learner that follows a rebuild starts at a different
+time in each shard, so its pauses can still miss each other, and so can those for a rebuild's target.
+
+With those pauses, a lossy link also passed for one that keeps up, and cost a light client a p99 of 72 ms. Pacing now starts only if the members had a write in flight at every check, and the learner had no stall.
+
 A replica that could not keep up with the writes alone does not slow them during its rebuild either. Once the manager accepts its slowness, the client runs at its rate, so that the rebuild ends.
 
 ## Not built

@@ -21,9 +21,11 @@ use crate::timing::{BACKLOG_TIMEOUT, SILENCE_TIMEOUT, SLOW_SYNC_TIMEOUT};
 const MAX_WRITE_EXCESS: Duration = Duration::from_millis(60);
 const MAX_SYNC_EXCESS: Duration = SLOW_SYNC_TIMEOUT.checked_div(2).unwrap();
 const MAX_LATE_PINGS_DURATION: Duration = Duration::from_millis(250);
-/// The periods over which the change of a learner's lag is judged. Writes slow down 300 ms into the second.
+/// The periods over which the change of a learner's lag is judged.
 const OBSERVATION_PERIOD: Duration = Duration::from_millis(300);
 const PACING_PERIOD: Duration = Duration::from_secs(1);
+/// Writes pause for the first third of each such cycle.
+const PACING_CYCLE: Duration = Duration::from_millis(300);
 /// A repair that began this long before an eviction has ended, or has sent another request.
 const REPAIR_QUIET_PERIOD: Duration = Duration::from_secs(60);
 
@@ -39,6 +41,7 @@ enum CatchUp {
 
 #[derive(Clone, Copy)]
 struct Sequences {
+    last: Sequence,
     committed: Sequence,
     /// By the learner.
     held: Sequence,
@@ -60,8 +63,15 @@ impl Learner {
         Self { started_at: now, late_at: now, catch_up, period: None, has_reported: false }
     }
 
-    pub fn needs_pacing(&self) -> bool {
-        self.catch_up == CatchUp::Paced && self.period.is_some()
+    /// The end of the current pause of the writes. All shards get a learner at the same time, so they pause
+    /// together. Otherwise one would fill the link while another waits.
+    pub fn find_pause_end(&self, now: Instant) -> Option<Instant> {
+        if self.catch_up != CatchUp::Paced || self.period.is_none() {
+            return None;
+        }
+        let phase_ns = (now - self.started_at).as_nanos() % PACING_CYCLE.as_nanos();
+        let remaining = (PACING_CYCLE / 3).saturating_sub(Duration::from_nanos(phase_ns as u64));
+        (!remaining.is_zero()).then_some(now + remaining)
     }
 
     /// Returns whether it has passed its probation.
@@ -84,7 +94,10 @@ impl Learner {
             };
             history.record_slowness(now, cause, latency.excess.find_longest());
         }
-        if has_lag && !latency.is_silent {
+        // Beside members with idle time, or for a link that stalls, the load is not the cause of the lag.
+        let is_loaded =
+            sequences.committed < sequences.last && latency.excess.write_stall < SILENCE_TIMEOUT;
+        if has_lag && !latency.is_silent && (is_loaded || self.catch_up == CatchUp::Paced) {
             self.update_catch_up(now, sequences);
         } else {
             self.period = None;
@@ -189,7 +202,11 @@ impl ShardController {
                 continue;
             };
             let history = self.slow_replicas.get_history_mut(peer.disk);
-            let sequences = Sequences { committed: self.log.committed_sequence(), held: peer.held };
+            let sequences = Sequences {
+                last: self.log.last_sequence(),
+                committed: self.log.committed_sequence(),
+                held: peer.held,
+            };
             let has_passed = learner.run_check(now, &link.latency, sequences, history);
             // Lasting redundancy comes before latency, but the writes wait for its lag once it is promoted.
             let must_join = is_needed && !link.latency.is_silent;

@@ -13,7 +13,6 @@ use pipevol_protocol::{
 use super::broadcast::Broadcast;
 use super::chunk::{CheckPlanner, Planner};
 use super::jobs::Purpose;
-use super::learner::Learner;
 use super::peer::Role;
 use super::slow_replicas::is_dispensable;
 use super::traversal::Traversal;
@@ -88,7 +87,11 @@ impl ShardController {
             + self.limits.max_target_lag_block_count.div_ceil(THROTTLED_LAG_DIVISOR);
         let (mut has_lag, mut is_blocked) = (false, false);
         for peer in self.replicas.peers.iter().filter(|peer| !peer.is_required()) {
-            has_lag |= peer.learner.as_ref().is_some_and(Learner::needs_pacing);
+            if let Some(end) = peer.learner.as_ref().and_then(|learner| learner.find_pause_end(now))
+            {
+                self.check_timer.schedule_check(now, end - now);
+                is_blocked = true;
+            }
             let Some(link) = peer.get_open_link().filter(|_| peer.role == Role::Target) else {
                 continue;
             };
