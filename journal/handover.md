@@ -40,13 +40,13 @@ several connections, and the shards get the same load as before.
 
 ## Where the pause goes
 
-All figures are from a 32-core VM with a load average of 50 or more from other work, and with the data on tmpfs. There is none from an idle machine.
+All figures are from a 32-core VM with a load average of 25 or more from other work, and with the data on tmpfs. There is none from an idle machine.
 
 ```sh
 scripts/test-handover server --command 'node restart controller-1' --rounds 5
 ```
 
-That has 15 volumes of two shards, and so 90 links with TLS. fio verifies on 14 of them, and `pipevol bench` offers the main job to the other. The VM could not sustain its
+That has 15 volumes of two shards, and so 90 links with TLS. fio verifies on 14 of them, and `pipevol bench` offers the main job to the other. In these runs the VM could not sustain its
 80,000 writes/s. Each row is one run of five handovers. `experiments/handover-switches.patch` has the switches, for the commit "Drop P-384 from the key
 exchanges of the cluster's TLS".
 
@@ -70,15 +70,18 @@ The drain takes about 7 ms, the stop and `execve` 35 ms, and the registration 10
 |---|---|
 | `scripts/test-handover server --rate 20000`, with five of `node restart` | The longest request took 175 ms for fio, and 164 ms for the main job. |
 | The same with two of `cluster restart`, in two runs | 253 and 209 ms for fio, and 268 and 215 ms for the main job. **This misses the target.** |
+| `scripts/test-handover server` at the full 80,000 writes/s and a load average of 25 to 50, with five of `node restart` | 120 ms for fio, and 131 ms for the main job |
+| The same with two of `cluster restart` | 152 ms for fio, and **247 ms** for the main job. Its time counts from the scheduled send, and so includes its backlog. |
 | `scripts/test-handover guest`, with three of `cluster restart` | 122 ms on vhost-user-blk, 88 ms on QEMU's NBD client and 147 ms on kernel NBD, with no error |
 | `scripts/fleet-test --nodes 20 --rate 300`, with 300 volumes | The phase `restart` took 20 s, with no error. The longest request took 92 ms. |
+| `scripts/fleet-test --nodes 100 --workers 4`, with 1,500 volumes | 80 s, with no error. The longest request took 333 ms. |
 | `scripts/fleet-test` with 400 servers | **Not completed.** Nodes were already timing out on the shared VM. The restart raised its load average to 900, and the run was stopped. |
 | `scripts/test-handover systemd`, with systemd 252 in an emulated guest | `systemctl reload` of each role and `cluster restart` keep a kernel NBD device. A refused reload leaves the old process. |
 | 3,000 fresh seeds, of which 403 passed connections to a successor | No violation |
 
 ## What remains
 
-- The pause with the main job at its full rate, on an idle machine and on disks. One early run on a busy disk had 354 ms, and the assignment cache is synced during the pause.
+- The pause on an idle machine, and on disks. One early run on a busy disk had 354 ms, and the assignment cache is synced during the pause.
 - The phase `restart` with 400 servers, on a machine of its own.
 - The pause grows with the links and the commits. More than 15 volumes on one node are unmeasured.
 - `execve` unmaps each vhost-user guest's memory. That is unmeasured for a large guest.
