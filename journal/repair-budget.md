@@ -81,3 +81,17 @@ had also lost their controller by 64.8 s, without an operator. The questions tha
 3. What do tenants see beside 16 small rebuilds on each disk of a returning rack?
 
 A lost server's exports should now be moved with `node evacuate`, and only after the repair, so that the run times the repair owner too.
+
+## The fleet test on one machine
+
+**The run with 400 servers did not finish.** It used commit 376ab6f6 with the median of the pings and the smaller transfers, one manager, and a 32-core VM whose load average was already 160.
+Creating and attaching 6,000 volumes took 131 s, against 15 s on an idle VM. The steady state had no error, wrong read or eviction in 162,563 requests, with a p99 of 9.2 ms.
+But the manager used 98% of a core, and `cluster restart` then began. Heartbeats timed out 6,086 times in four minutes, the load average reached 900, and only the manager and two racks had restarted.
+I stopped the run, so its later phases and that phase's error counts are missing. The manager marked five disks or nodes as slow meanwhile.
+
+Whether the manager fell behind only for lack of CPU time is not known. With 30 servers, in two runs side by side, it used 5.7% of a core where that of 0.5.0 used 4.8%. **Repeat the run on an idle machine.**
+
+With 60 servers and 900 volumes, and without the restart, a node's 46 volumes had three copies 5.8 s after the kill, and a rack's 271 after 6.6 s. Both include a grace period of 5 s.
+
+That run then failed with seven wrong reads after its cold start. The test was wrong: it required every acknowledged write to survive, and its simulated reboot deletes the staging rings, which is a power loss.
+With 12 servers and 6,000 requests/s, release 0.5.0 failed it with 45 wrong reads and this version with 51. A block may now return to any version since its last flush in that phase alone, and must keep the version that is first read.

@@ -65,6 +65,10 @@ class LoadWorker:
         for tenant in self._tenants.values():
             self._disconnect_tenant(tenant)
 
+    def record_power_loss(self):
+        for tenant in self._tenants.values():
+            tenant.record_power_loss()
+
     def start_load(self):
         self._schedule.clear()
         for tenant in self._tenants.values():

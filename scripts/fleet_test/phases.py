@@ -155,7 +155,9 @@ def measure_cold_start(fleet, metrics):
     cluster.kill_nodes(*cluster.list_node_names())
     if fleet.etcd:
         fleet.etcd.kill_members()
+    # The staging rings are lost with the witnesses.
     cluster.simulate_reboot()
+    fleet.load.call_workers("record_power_loss")
     started_at = time.monotonic()
     try:
         metrics["nodes_ready_s"] = measure_duration(fleet.restart_processes)

@@ -25,13 +25,20 @@ class Tenant:
         self._uri = uri
         block_indexes = random.sample(range(size_bytes // BLOCK_BYTES), block_count)
         self.offsets = [index * BLOCK_BYTES for index in block_indexes]
-        # A block has several valid versions only after a failed write. Version 0 is zeros.
+        # A block has several valid versions only after a failed write or a power loss. Version 0 is zeros.
         self._valid_versions = dict.fromkeys(self.offsets, (0,))
+        # For each block that was written since the last flush, the versions that it has had since then.
+        self._unflushed_versions = {}
         self._latest_version = 0
         self._request = None
 
     def connect_export(self):
         self.client = NbdClient(self._uri, SOCKET_TIMEOUT_S)
+
+    def record_power_loss(self):
+        """A block may return to any version since the last flush, and to no earlier one."""
+        self._valid_versions |= self._unflushed_versions
+        self._unflushed_versions = {}
 
     def choose_request(self):
         """Returns a command and an offset. An eighth of the blocks get half of the requests."""
@@ -42,6 +49,8 @@ class Tenant:
         self._request, self.sent_at = (command, offset), time.monotonic()
         if command == CMD_WRITE:
             self._latest_version += 1
+            earlier_versions = self._unflushed_versions.get(offset, self._valid_versions[offset])
+            self._unflushed_versions[offset] = (*earlier_versions, self._latest_version)
             self._valid_versions[offset] += (self._latest_version,)
             data = self._generate_block(offset, self._latest_version)
             self.client.send_request(command, offset, data=data)
@@ -56,9 +65,13 @@ class Tenant:
         versions = self._valid_versions[offset]
         if command == CMD_WRITE:
             self._valid_versions[offset] = versions[-1:]
-        elif command == CMD_READ:
-            if all(data != self._generate_block(offset, version) for version in versions):
+        elif command == CMD_FLUSH:
+            self._unflushed_versions = {}
+        else:
+            matches = [item for item in versions if data == self._generate_block(offset, item)]
+            if not matches:
                 raise WrongDataError(f"offset {offset} holds none of the versions {versions}")
+            self._valid_versions[offset] = tuple(matches)
 
     def _generate_block(self, offset, version):
         if version == 0:
