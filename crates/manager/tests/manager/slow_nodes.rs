@@ -70,14 +70,14 @@ fn rebuilds_that_share_the_floor_of_a_saturated_source_are_not_stalled() {
     let policy =
         ManagerPolicy { replacement_grace_ms: 10_000, rebalancing: false, ..Default::default() };
     let mut fleet = Fleet::with_policy(3, 3, 3, policy);
-    create_filled_volumes(&mut fleet, 30, 32 << 20);
+    create_filled_volumes(&mut fleet, 60, 32 << 20);
     (3..12).for_each(|index| fleet.add_node(&format!("r{index}"), NodeRole::Replica, index));
     set_copy_rates(&mut fleet, GIB, 8 << 20);
     fleet.run_seconds(1);
     fleet.change_node("r0", NodeAction::Drain).unwrap();
-    fleet.run_seconds(90);
+    fleet.run_seconds(150);
     fleet.assert_converged();
-    assert_eq!(count_events(&fleet, EventKind::ReplicaPlaced), 30);
+    assert_eq!(count_events(&fleet, EventKind::ReplicaPlaced), 60);
     assert_eq!(count_events(&fleet, EventKind::NodeSlow), 0);
 }
 
