@@ -23,7 +23,7 @@ from pathlib import Path
 from typing import Any
 
 sys.path.insert(0, str(Path(__file__).parent.parent / "scripts"))
-from harness.cluster import TemporaryCluster
+from harness.cluster import TemporaryCluster  # type: ignore[import-not-found]
 
 SLOW_NODE = "replica-1"
 FAULT_START_S = 2

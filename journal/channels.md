@@ -171,6 +171,8 @@ That is inferred from the cores, and the policy's state was not recorded. The ne
 
 ## Design of channels
 
+[channel-rules.md](channel-rules.md) says where the protocol and the rules, as built, differ from this design.
+
 Channels let one shard do what two do with subtasks, on 10.5 cores instead of 14.5, and keep one shard's cost at low rates. They also
 pass the limit that clouds set on one TCP flow. They pay only together with a cheaper store task, so build both.
 

@@ -26,6 +26,41 @@ slow. One that keeps up may have twice its excess for the next 30 s. In the simu
 
 Packet loss needs no rule of its own. The first retransmission timeout is a silence, and the later ones extend the [learner's](learners.md) probation.
 
+## Results
+
+`experiments/measure_slow_members.py` degrades one member of the main job on tmpfs, with TLS, while another has a flush stall of 50 ms each second. Latencies count from the scheduled send.
+
+The first table is from an idle 32-core VM on commit 1cbb307a, at 80,000 writes/s and 500 flushes/s, with three runs. The pause and the cut last 2 s, and the other faults 5 s.
+
+| Fault | Longest write, ms | Longest flush, ms | Write p99 from 3 s on, ms | Seconds with two copies | Rebuilds |
+|---|---|---|---|---|---|
+| SIGSTOP | **650**, 84, 80 | 79, 80, 79 | | 2.8, 2.9, 2.9 | 0, 0, 0 |
+| Every packet dropped | **518**, 77, 77 | 76, 75, 74 | | 4.4, 4.1, 4.0 | 0, 1, 1 |
+| 20 ms of delay | 681, 610, 633 | 51, 53, 59 | 3.0, 4.7, 1.8 | 4.7, 4.8, 4.8 | 0, 0, 0 |
+| 3% loss | 78, 79, 76 | 75, 73, 73 | 3.4, 3.3, 4.6 | 12.9, 13.0, 13.0 | 0, 0, 0 |
+| A link of 1 Gbit/s | 479, 502, 433 | 59, 111, 82 | **475**, 2.8, **72** | 5.5, 5.2, 5.1 | 0, 1, 1 |
+| Syncs stall for 6 s | 11, 10, 8 | 1,065, 1,020, 1,075 | 2.9, 3.6, 3.7 | 4.5, 4.5, 4.5 | 0, 0, 0 |
+| The disk stalls for 50 ms each second | 9, 14, 10 | 58, 61, 59 | 5.2, 3.0, 3.0 | 0, 0, 0 | |
+
+The p99 of the 2 s before the fault, which include the load's start, was 4 to 13 ms. The bold figures are misses whose cause was not found. In the first two, no flush waited over 80 ms, so the eviction was on time, and
+something else delayed the writes later. A candidate for all four is the pausing of writes for a learner or a target that lags; the rule for that has changed since, and was not timed again.
+
+Release 0.5.0 ran only on a busy machine, once, at 10,000 writes/s. There a pause cost 414 ms against 76, and the p99 from 3 s on was 206 ms against 4.2 with 3% loss, and 1,974 ms against 5.2 behind 200 Mbit/s.
+
+### The price without a fault
+
+Each run lasts about 20 s on a 32-core VM that other jobs also loaded, with a load average of 70 to 350. A cell has the evictions of each run, and its volume-seconds with two copies. None needed a rebuild.
+
+| Load and cores | 0.5.0 | Limits up to 400 ms | Limits up to 1 s |
+|---|---|---|---|
+| 8 volumes at 1,000 writes/s, beside 24 busy processes on 4 cores | 0, 0 | 0, 0 | |
+| 2 volumes with 32 writes of 1 MiB in flight, beside 8 busy processes on 4 cores | 0 | 0 | |
+| 15 volumes at 500 writes/s, at the lowest priority | 0 | 0 | |
+| The same, beside 12 busy processes on 8 cores | 0 | 11 (11.1 s), 0, 1 (0.7 s) | 0, 1 (0.6 s) |
+
+**The price is not zero:** 0.6 of 660 volume-seconds in the last cell, against none in one run of 0.5.0. That eviction came at a longest write of 203 ms, so some member paused far longer than its peers
+had yet. Only a node-wide record of noise could have known better, since each shard sees three links. So few runs do not show that the higher ceiling helped.
+
 ## Wrong guesses
 
 - **That a pending ping is an excess from the time it is sent.** The pings of different links are not sent together, so a member was evicted while all three were paused. A ping now counts
