@@ -19,10 +19,15 @@ The [bug reports](bugs/README.md) have their own index.
 | [The controller daemon: what runs where](controller-daemon.md) | Connections and shards are separate tasks with mailboxes, whose cost is for each batch. |
 | [Latency by stage](stage-latency.md) | Each node summarizes its own latency samples, which shows where a stall was without a change to the protocol. |
 | [Fewer messages and wake-ups](wake-ups.md) | Fuller event loops and longer batches saved a third of the CPU time. Waking a shard once for each batch gained nothing, and light neighbors became slower. |
-| [One sequence, many channels](channels.md) | One shard with its work on bytes in other tasks beats several shards on one link. The store's task is the serial limit. It has the design of channels. |
+| [One sequence, many channels](channels.md) | One shard with its work on bytes in other tasks beats several shards on one link. The store's task is the serial limit. It has the first design of channels. |
 | [A flush costs two device waits](flush-path.md) | A flush takes two device waits and six messages, and the syncs of one round share a device flush. |
 | [Riding out a slow disk](slow-disk.md) | A staging ring that grows with the load rides out a slow disk. It also explains why the flush p99 of 0.5.0 was seconds. |
 | [The cipher of TLS records](record-cipher.md) | ring is faster on CPUs with VAES and without AVX-512, and AWS-LC on the others. |
+| [The rules of channels](channel-rules.md) | Every frame of a link has a number, so the state machines see one ordered link and no rule changed. |
+| [Channels in the daemons, and the default shard count](one-shard.md) | One shard with channels saves a quarter of the cores, but has a longer tail at 80,000 writes/s, so the default stays at two. It also says what limits 15 light volumes. |
+| [The store's task](store-task.md) | Staging in the link's subtask and paced checkpoints bring the store's task to 1.5 µs for each write. The aim of 1 µs is missed. |
+| [A database's other traffic](database-traffic.md) | Larger pages, reads, a log writer and scans, beside release 0.5.0. |
+| [Small requests beside large ones](bulk-writes.md) | Large writes stay unsequenced while small requests pass them, which changes no rule and no message. |
 
 ## The store and its disk
 
@@ -37,6 +42,9 @@ The [bug reports](bugs/README.md) have their own index.
 | [Disk backend](disk-backend.md) | When a disk uses inline calls, io_uring or worker threads, and why syncs never use io_uring's pool. |
 | [Local index damage](index-damage.md) | A bad index page loses only the range that it maps. Queries derive the loss, and only a checkpoint records it. |
 | [Disks that another program fills](full-disks.md) | A store retries below its own logic and preallocates its log, so a disk that another program fills stays readable. |
+| [Scans and large writes on an aged volume](aged-scans.md) | An aged scan was already at the disk's rate for its pattern, so scanned data is defragmented and large writes go to empty extents. |
+| [Reads with a cold index](cold-index.md) | Keeping run descriptors in the cache halves the file reads of a random read on a full server. |
+| [Golden images: clones that stay thin on every disk](golden-images.md) | A base is several ordinary volumes, and a rebuild starts from a stale clone of it. Clones share index pages without a new format. |
 
 ## Replication
 
@@ -48,7 +56,7 @@ The [bug reports](bugs/README.md) have their own index.
 | [Writes that may be lost with their controller](possible-loss.md) | The membership names the export that writes, so that a new controller can fail it if writes may be lost. |
 | [Fencing abandoned writes](abandoned-writes.md) | A write that overlaps another connection's waits for proof that its own connection is open. |
 | [Eviction and takeover: where the first design changed](failure-handling.md) | **Superseded.** Counterexamples that changed the first rules for eviction and takeover. |
-| [Which delays evict a member](eviction-decision.md) | A timer runs only while the other members are prompt, so a delay that they share evicts nobody. |
+| [Which delays evict a member](eviction-decision.md) | **Superseded.** A timer runs only while the other members are prompt, so a delay that they share evicts nobody. |
 | [One compare-and-copy loop for rebuild, reconciliation, verification and scrub](rebuild.md) | Change stamps find the candidate ranges, and one loop compares and copies for rebuild, takeover, verification and scrub. |
 | [What a salvage selects](salvage.md) | A salvage waits for replicas that open slowly, and never repeats a snapshot that every shard has. |
 | [A host that is restored with its memory](restored-memory.md) | Which restores of a host with its memory leave evidence, and which cannot. |
@@ -56,13 +64,16 @@ The [bug reports](bugs/README.md) have their own index.
 | [Failing a backlog within one timeout](backlog-timeouts.md) | A circuit breaker on each connection fails a backlog within one I/O timeout. |
 | [One budget for copies and checks](copy-budget.md) | One budget of bytes for each link and disk paces every copy and check, with a floor for which tenants slow down. |
 | [Changed blocks](changed-blocks.md) | A diff compares the versions that two snapshots read, so reverts and deletions need no rule. |
+| [Excess latency decides that a member is slow](excess-latency.md) | A member is slow by how long requests waited for it alone. |
+| [A slow member becomes a learner](learners.md) | A slow member keeps its link and the write stream, and joins again as a finished rebuild does. |
+| [Snapshot groups](snapshot-groups.md) | Each controller holds its cut until the manager has seen all, and its commit says whether that hold lasted. |
 
 ## The manager and operations
 
 | Entry | What it found |
 |---|---|
 | [One leading manager, fenced by one record](manager-leadership.md) | One leader record, which every transaction compares and replaces, fences a deposed leader on both metadata stores. |
-| [Placement and repair as one rule](placement-and-repair.md) | The manager derives each replica's directive and stores no plans, so overlapping moves need no special cases. |
+| [Placement and repair as one rule](placement-and-repair.md) | **Superseded.** The manager derives each replica's directive and stores no plans, so overlapping moves need no special cases. |
 | [Capacity accounting](capacity.md) | A replica needs the least space that a member uses, and reservations are derived each second. |
 | [Disks as objects with a state](disk-states.md) | Five failed test writes in a row mark a disk as faulty. Only an operator declares it lost. |
 | [Maintenance periods](maintenance.md) | A maintenance period has an end time, so that a reboot starts no copies and a forgotten one does no harm. |
@@ -79,9 +90,15 @@ The [bug reports](bugs/README.md) have their own index.
 | [Each part of the manager's state has one owner](manager-ownership.md) | Each part of the manager's state has one owner, and 1,000 seed traces stayed identical. |
 | [Rebalancing counts the bytes that a move adds and frees](rebalancing.md) | A move is judged by the bytes that it adds and frees, so clones no longer grow. |
 | [Mixed versions](mixed-versions.md) | A versioned codec and a feature level let a cluster roll from the previous release. |
-| [Planned stops](planned-stops.md) | A replica serves until its eviction is committed, and `cluster restart` rolls the nodes. A controller's handover is not built. |
-| [Backups](backups.md) | Packs of 4 KiB blocks with an index for each region make an increment of 1% cost 1%. Full backups and restores miss their speed targets. |
+| [Planned stops](planned-stops.md) | A replica serves until its eviction is committed, and `cluster restart` rolls the nodes. |
+| [Backups](backups.md) | Packs of 4 KiB blocks with an index for each region make an increment of 1% cost 1%. A job's own threads had looked like a queue to the copy budget. |
 | [Repair on a fleet of 60 VMs](fleet-repair.md) | On 60 VMs, release 0.5.0 used 4 to 25% of its links for repair. |
+| [The controller's handover](handover.md) | A handover is a crash at a moment when nothing is in flight and everything is synced, so it needs no new safety rule. |
+| [Live migration](live-migration.md) | The second export forwards whole operations to the owner, and the volume moves with the source's synced stop. |
+| [Admitting rebuilds by a budget](repair-budget.md) | The manager admits rebuilds by bytes for each link and disk, with the fewest copies first. |
+| [Finding and replacing a slow node](slow-nodes.md) | Every second counts toward the grace period, and each MiB of progress takes one back. The manager locates a slow node from the controllers' reports. |
+| [Repairing a volume whose controller is lost](repair-owner.md) | Another controller owns a volume for its repair, while the export stays recorded for the lost node. |
+| [Schedules](schedules.md) | One record lists the unfinished runs, and each step finds its earlier result. Five rules keep a schedule from deleting what is still needed. |
 
 ## Clients
 

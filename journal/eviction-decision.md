@@ -1,5 +1,7 @@
 # Which delays evict a member
 
+> **Superseded.** [Excess latency](excess-latency.md) replaced the rules for slow members. Those for dead members remain.
+
 ## Problem
 
 Reproductions on a release build with the staging ring, one run each on two shared cores:

@@ -1,5 +1,7 @@
 # Placement and repair as one rule
 
+> **Superseded.** [A budget of bytes](repair-budget.md) replaced the limits on the count of rebuilds, and [a later entry](slow-nodes.md) has the grace period.
+
 ## Problem
 
 Replacement, drain, rebalancing and a new replica count all add and drop replicas, overlap freely, and

@@ -11,6 +11,7 @@ All or part of each is a [known issue](../../docs/known-issues.md).
 - [A working member on a congested link is evicted in favour of one whose disk hangs: open](congested-member-evicted-for-hung-disk.md)
 - [A controller node accepted more volumes than it could serve](controller-overload.md)
 - [After a power loss, a damaged member can serve in place of intact ones](damaged-newest-member-serves-alone.md)
+- [A damaged, unacknowledged write makes its block unreadable after a recovery](damaged-write-after-recovery.md)
 - [A rebuilt replica joined although its check found other contents](diverged-target-joins.md)
 - [Read errors on an index page became a permanent loss](index-read-error-becomes-loss.md)
 - [On full disks, the log's reserve ran out and every read failed](log-reserve-runs-out.md)
@@ -20,7 +21,6 @@ All or part of each is a [known issue](../../docs/known-issues.md).
 - [Damage on two members stopped a takeover](protected-members-block-takeover.md)
 - [QEMU waited without a bound after the controller's host crashed](qemu-hangs-after-host-crash.md)
 - [A recovery listed a loss for each queued rebuild](queued-rebuild-counts-as-loss.md)
-- [A rebuild gives each clone a private copy](rebuild-multiplies-clone-space.md)
 - [After a metadata recovery, a finished restore's volume was deleted](recovered-restore-deletes-volume.md)
 - [A recovered volume waited for a member that it did not need](recovery-awaits-dead-member.md)
 - [A member that reconnects on a saturated network makes writes time out](restarted-member-lags-on-congested-link.md)
@@ -84,7 +84,6 @@ A report also gives any smaller limits that its fix has left.
 - [A flipped bit in the export cache sent requests to other blocks](damaged-export-cache.md)
 - [A damaged log hid from a recovery that an evicted replica had rejoined](damaged-log-hides-rejoin.md)
 - [A store that did not open blocked a takeover that needed another shard of its replica](damaged-store-blocks-takeover.md)
-- [A damaged, unacknowledged write makes its block unreadable after a recovery](damaged-write-after-recovery.md)
 - [A dead connection held the volume's limit on requests in flight](dead-connection-holds-inflight-limit.md)
 - [A killed member on a saturated network was evicted too late for the waiting writes](dead-member-stays-on-saturated-network.md)
 - [A delayed retirement gave up the only intact copy](delayed-retirement.md)
@@ -110,6 +109,7 @@ A report also gives any smaller limits that its fix has left.
 - [A backup of 0.1.0 promoted a stale replica beside an empty store](empty-store-of-first-release.md)
 - [A standby reloaded every record at each refresh after a compaction](etcd-watch-below-compaction.md)
 - [An export that no client could reach was healthy](export-without-listener-is-healthy.md)
+- [The shared device flush could stop flushing after 2^31 journal commits](ext4-transaction-id-wraps.md)
 - [A failed forced attach took another volume's port at the next restart](failed-attach-takes-other-port.md)
 - [A forced attach that could not listen acted as a detach](failed-forced-attach-acts-as-detach.md)
 - [A replaced export wrote over flushed data](fenced-export-writes-again.md)
@@ -157,8 +157,10 @@ A report also gives any smaller limits that its fix has left.
 - [Lost marks from brief read errors stayed until the next scrub](read-error-is-not-retried.md)
 - [The read window collapsed on slow, parallel disks](read-window-collapses.md)
 - [Reads alone evicted healthy members](reads-evict-members.md)
+- [A rebuild gives each clone a private copy](rebuild-multiplies-clone-space.md)
 - [A rebuild retried a block whose loss was accepted](rebuild-retries-accepted-loss.md)
 - [A rebuild erased blocks that its source had lost](rebuild-spreads-lost-range.md)
+- [A second index damage in one checkpoint undid a trim](recount-drops-trim-in-lost-range.md)
 - [A recovered volume waited for a replica that was evicted before the backup](recovery-awaits-evicted-replica.md)
 - [A recovery could delete a clone that was unfinished at the backup](recovery-deletes-unreadable-clone.md)
 - [A lossy recovery missed a replaced controller host if the metadata lacked the attach](recovery-misses-replaced-controller-host.md)
