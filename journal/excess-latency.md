@@ -9,7 +9,7 @@ or a throttled link made progress, so it set the volume's p99 without end. A sta
 
 After each batch of inputs, the shard notes the sequences that two other members have reached and this one has not, and when they did (`shard/excess_latency.rs`). The age of the oldest
 note is how long a request has waited for this member alone. That costs a few comparisons for each batch, and needs no timer: the periodic check comes within 50 ms, and then repeats every 8 ms
-while a member is silent. [architecture.md](../docs/architecture.md#slow-members) lists the limits.
+while a member is silent. [eviction.md](../docs/eviction.md#slow-members) lists the limits.
 
 One limit for all of it was the first plan, and fails on paper:
 
