@@ -89,6 +89,7 @@ A was unanswered throughout, so this is the repetition that [the design](live-mi
 | A flush or a cut misses a deferred write | That write is unacknowledged, so neither has to include it. |
 | Defragmentation writes to a clone's files | It moves only unshared slots, to a writable segment, and a clone excludes checkpoints while it marks its files. |
 | Defragmentation copies a wrong block | It verifies the checksum. The copy commits with the checkpoint, by the same path as an evacuation. |
+| A defragmented slot is reused too early, or its copy is lost with the power | The copies are synced before the manifest. The old slots are freed after the superblock is saved and the previous index has no reader. An abandoned delta merge moves no block for defragmentation. |
 | A subtask's copy is replayed after SIGKILL, or is left in a replaced ring | It has no header until the store stages it, and each released header is zeroed. A copy of another generation is made again. |
 | A schedule expires data after a failed run, or under a later clock | Expiry starts from the task's own whole run, and ignores later ones. |
 
@@ -96,7 +97,6 @@ A was unanswered throughout, so this is the repetition that [the design](live-mi
 
 None of these has a sequence of events.
 
-- Defragmentation frees slots in segments that stay writable, which an evacuation never did. The reuse of such a slot beside a read in flight was not traced, nor was a recount after a failed checkpoint.
-- A backup job that is running when its volume goes to a repair owner or migrates was not traced.
+- A backup job follows its volume to a repair owner or a migration's destination, and the manager ignores the earlier node's reports. What both nodes may write to the target meanwhile was not traced.
 - The fleet test now fixes a block's version at each read. A failed write that takes effect after that read is permitted, and would be reported as wrong data.
 - A write and an orderly disconnect that arrive during a handover's pause may find their socket closed in the successor. The fence would then drop that write, which was never acknowledged.
