@@ -126,6 +126,7 @@ The [bug reports](bugs/README.md) have their own index.
 | [Second reading of changed tests](test-replacements.md) | A second reading of changed tests, and the allowances that it tightened. |
 | [Second reading of the last test changes](late-test-changes.md) | The continuation of that reading. |
 | [Second reading of the test changes of 0.6.0](test-changes-0.6.md) | A second reading of the tests that 0.6.0 changed, and of its new mechanisms. |
+| [A second reading of the later changes of 0.6.0](second-reading-0.6.md) | A model's reading of further changed tests, and of the new mechanisms where they meet. It found a schedule that would have deleted recent backups. |
 | [Three rules without a test](missing-tests.md) | Three rules that had no test. None hid a bug. |
 | [A rebuild test timed out on an overloaded host](slow-rebuild-test.md) | A test that timed out on an overloaded host was slow, not stuck. |
 | [Untried leads](untried-leads.md) | Suspicions that nobody has confirmed. |

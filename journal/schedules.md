@@ -24,7 +24,9 @@ Each rule closes a way to delete what the operator still needs:
 | Case | Rule |
 |---|---|
 | A user's snapshot has a name like the schedule's | A snapshot or backup carries the name of the schedule that made it. Names of snapshots are not matched. |
-| One volume of a group fails for several nights | Counting each volume's backups would delete the other volume's half of the last whole runs. A backup records its group's size, and only whole runs count. |
+| One volume of a group fails for several nights | Counting each volume's backups would delete the other volume's half of the last whole runs. Only runs that have every volume count. |
+| The schedule is replaced by one with `--group` | The same rule. At first a backup recorded the size of its own group, so each earlier backup of one volume counted as a whole run. [A second reader](second-reading-0.6.md) traced that 50 of 56 backups would expire. |
+| The schedule is replaced by one with `--target` | Within `--keep`, only a snapshot that has a backup expires. At first all but the newest did. |
 | The clock was once ahead | Backups with a later time than the current run neither count nor expire. Otherwise they would displace every new one. The schedule's own position follows the clock back. |
 | The schedule was replaced with a larger `--keep` during a task | The task asks for the count just before it deletes, and gets none if its run is gone. |
 | The metadata is old | The schedule deletes nothing of a volume that was recovered after its creation. My first version marked the schedules in `metadata restore`, which missed a restored etcd snapshot. |

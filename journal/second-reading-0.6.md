@@ -1,5 +1,7 @@
 # A second reading of the later changes of 0.6.0
 
+> Both findings about schedules have been [fixed](schedules.md#what-may-expire) since this reading, and the guarantees now name a migration's link.
+
 This is a model's reading of ceafc41 to 72c63db2. The model wrote none of the code, and built and ran nothing, so every verdict
 comes from the source. It continues [the earlier reading](test-changes-0.6.md).
 

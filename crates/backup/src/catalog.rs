@@ -26,16 +26,9 @@ pub struct SnapshotDescription {
     pub size_bytes: u64,
     /// Unix time.
     pub created_at_ms: u64,
+    /// The schedule that has made the backup, and that may delete it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub schedule: Option<ScheduleMark>,
-}
-
-/// Marks a backup that a schedule has made, and that it may delete.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ScheduleMark {
-    pub schedule: String,
-    /// The number of volumes whose snapshots were taken together.
-    pub group_size: usize,
+    pub schedule: Option<String>,
 }
 
 /// It never changes.

@@ -26,7 +26,7 @@ mod tests;
 mod upload;
 mod volume;
 
-pub use catalog::{BackupRecord, BackupSummary, ScheduleMark, SnapshotDescription};
+pub use catalog::{BackupRecord, BackupSummary, SnapshotDescription};
 pub use collection::CollectionReport;
 pub use download::{RestoreProgress, VerificationReport};
 pub use error::{BackupError, Result};

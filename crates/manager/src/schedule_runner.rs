@@ -59,9 +59,15 @@ async fn execute_steps(term: &Arc<Term>, task: &ScheduledTask) -> Result<(), Api
         let _ = poll_rules(term, |rules, now| rules.discard_task_snapshots(now, task)).await;
     }
     let access = backups.transpose()?;
-    poll_rules(term, |rules, now| rules.delete_expired_snapshots(now, task)).await?;
+    let mut stored = Vec::new();
+    if let Some(TargetAccess { repository, .. }) = &access {
+        for volume in &task.volumes {
+            stored.extend(repository.list_volume_backups(*volume).await.map_err(convert_error)?);
+        }
+    }
+    poll_rules(term, |rules, now| rules.delete_expired_snapshots(now, task, &stored)).await?;
     match access {
-        Some(access) => delete_expired_backups(term, &access, task).await,
+        Some(access) => delete_expired_backups(term, &access, task, &stored).await,
         None => Ok(()),
     }
 }
@@ -98,8 +104,7 @@ async fn resume_backup(
     if job.is_some() {
         return Ok(job);
     }
-    let mark = task.get_mark();
-    let origin = BackupOrigin::Schedule(&mark);
+    let origin = BackupOrigin::Schedule(&task.schedule);
     let request = CreateBackupRequest {
         volume: member.volume.clone(),
         snapshot: member.snapshot.clone(),
@@ -145,17 +150,13 @@ async fn delete_expired_backups(
     term: &Term,
     access: &TargetAccess,
     task: &ScheduledTask,
+    backups: &[BackupSummary],
 ) -> Result<(), ApiError> {
-    let mut backups = Vec::new();
-    for volume in &task.volumes {
-        backups
-            .extend(access.repository.list_volume_backups(*volume).await.map_err(convert_error)?);
-    }
     let Some(keep_count) = poll_rules(term, |rules, now| rules.get_keep_count(now, task)).await?
     else {
         return Ok(());
     };
-    let expired = select_expired_backups(task, keep_count, &backups);
+    let expired = select_expired_backups(task, keep_count, backups);
     let mut last_deletions = BTreeMap::new();
     for record in backups
         .iter()

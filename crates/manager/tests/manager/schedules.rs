@@ -44,7 +44,8 @@ fn poll_tasks_at(fleet: &mut Fleet, time_ms: u64) -> Vec<ScheduledTask> {
 fn run_task(fleet: &mut Fleet, task: &ScheduledTask) {
     fleet.poll_manager(|manager, now| manager.start_task_snapshots(now, task)).unwrap();
     fleet.poll_manager(|manager, _| manager.get_task_snapshots(task)).unwrap();
-    let result = fleet.poll_manager(|manager, now| manager.delete_expired_snapshots(now, task));
+    let result =
+        fleet.poll_manager(|manager, now| manager.delete_expired_snapshots(now, task, &[]));
     fleet.manager.finish_task(fleet.now, task, result.map_err(|error| error.message));
     fleet.run_seconds(1);
 }

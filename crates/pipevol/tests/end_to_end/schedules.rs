@@ -136,6 +136,23 @@ fn scheduled_group_backups_expire_and_restore_one_instant() {
 }
 
 #[test]
+fn adding_a_target_or_a_group_to_a_schedule_deletes_no_recent_run() {
+    let (cluster, _) = start_volumes();
+    add_directory_target(&cluster);
+    let mut runs = Vec::new();
+    for (flags, run_count) in [("", 1), ("--target t", 2), ("--target t --group", 1)] {
+        let creation = "schedule create shop --selector app=shop --cron @yearly --keep 3";
+        cluster.run_command(&format!("{creation} {flags}"));
+        runs.extend((0..run_count).map(|_| cluster.run_command("schedule run shop")));
+        cluster.run_command("schedule delete shop");
+    }
+    let backups = list_backups(&cluster);
+    let names = BTreeSet::from_iter(backups.iter().map(|backup| &backup.snapshot));
+    assert_eq!((backups.len(), names), (6, BTreeSet::from_iter(&runs[1..])));
+    assert_eq!(list_snapshot_names(&cluster, "data"), [&*runs[0], &runs[3]]);
+}
+
+#[test]
 fn run_starts_by_itself_and_survives_a_crash_of_the_manager() {
     let (cluster, uris) = start_volumes();
     add_directory_target(&cluster);

@@ -6,7 +6,7 @@ use pipevol_api::{
     ApiError, AttachRequest, CreateBackupRequest, CreateVolumeRequest, ErrorCode, Event, EventKind,
     JobInfo, JobKind, JobStatus, REQUEST_ID_HEADER, RestoreRequest,
 };
-use pipevol_backup::{BackupRecord, ScheduleMark, SnapshotDescription};
+use pipevol_backup::{BackupRecord, SnapshotDescription};
 use pipevol_protocol::{JobId, SnapshotIdentity, VolumeId};
 
 use super::Backups;
@@ -44,7 +44,7 @@ impl RequestOrigin {
 pub enum BackupOrigin<'a> {
     Request(&'a RequestOrigin),
     /// Only its run has events, because those of a fleet's jobs would displace all others.
-    Schedule(&'a ScheduleMark),
+    Schedule(&'a str),
 }
 
 /// The arguments of [`pipevol_backup::Repository::start_backup`].
@@ -121,7 +121,7 @@ impl Backups {
             created_at_ms: snapshot.created_at_ms,
             schedule: match origin {
                 BackupOrigin::Request(_) => None,
-                BackupOrigin::Schedule(mark) => Some((*mark).clone()),
+                BackupOrigin::Schedule(name) => Some((*name).into()),
             },
         };
         // The nearest snapshot has the fewest changes, unless there was a revert.

@@ -174,16 +174,20 @@ impl ScheduleRecord {
 
     fn plan_manual_run(&self, cluster: &Cluster, time_ms: u64) -> Result<Run, ApiError> {
         self.require_no_manual_run()?;
-        if select_volumes(cluster, &self.spec.selector).is_empty() {
+        let volumes = select_volumes(cluster, &self.spec.selector);
+        if volumes.is_empty() {
             return Err(ErrorCode::FailedPrecondition.with_message(format!(
                 "no volume has the labels {}; add them with `pipevol volume set NAME --label KEY=VALUE`",
                 format_labels(&self.spec.selector)
             )));
         }
         // A second run with the same snapshot name would take the snapshots of the first for its own.
-        if self.last_manual_run.as_ref().is_some_and(|run| run.due_at_ms / 1000 == time_ms / 1000) {
+        let run = Run::new(time_ms, None);
+        let name = run.format_snapshot_name(&self.spec);
+        let mut snapshots = volumes.iter().flat_map(|id| &cluster.volumes[id].record.snapshots);
+        if snapshots.any(|snapshot| snapshot.name == name) {
             return Err(ErrorCode::Pending.with_message("the schedule has just run"));
         }
-        Ok(Run::new(time_ms, None))
+        Ok(run)
     }
 }

@@ -4,6 +4,7 @@
 use std::time::Instant;
 
 use pipevol_api::{ApiError, ScheduleInfo, SnapshotInfo};
+use pipevol_backup::BackupSummary;
 
 use super::ScheduledTask;
 use crate::rules::Manager;
@@ -50,8 +51,15 @@ impl Manager {
         &mut self,
         now: Instant,
         task: &ScheduledTask,
+        stored_backups: &[BackupSummary],
     ) -> Result<(), ApiError> {
-        self.schedules.delete_expired_snapshots(&mut self.cluster, &self.backups, now, task)
+        self.schedules.delete_expired_snapshots(
+            &mut self.cluster,
+            &self.backups,
+            now,
+            task,
+            stored_backups,
+        )
     }
 
     pub fn finish_task(&mut self, now: Instant, task: &ScheduledTask, result: Result<(), String>) {

@@ -10,7 +10,7 @@ use super::ScheduledTask;
 
 /// `backups` are all those of the task's volumes, listed after its own were complete.
 ///
-/// A run counts only if every volume of its group has a complete backup, so partial runs never displace a whole one.
+/// A run counts only if it has a complete backup of every volume of the task, so partial runs never displace a whole one.
 /// A run with a later time than the task's neither counts nor expires, because a clock may have been ahead.
 pub fn select_expired_backups(
     task: &ScheduledTask,
@@ -19,29 +19,28 @@ pub fn select_expired_backups(
 ) -> Vec<BackupId> {
     let scheduled = Vec::from_iter(backups.iter().filter_map(|backup| {
         let source = &backup.record.as_ref()?.source;
-        let mark = source.schedule.as_ref().filter(|mark| mark.schedule == task.schedule)?;
-        Some((backup, source, mark.group_size))
+        (source.schedule.as_ref() == Some(&task.schedule)).then_some((backup, source))
     }));
     let complete = scheduled.iter().filter(|(backup, ..)| backup.state == BackupState::Complete);
-    let mut runs = BTreeMap::<_, (BTreeSet<_>, _)>::new();
-    for (_, source, group_size) in complete {
-        let run = runs.entry((source.created_at_ms, &*source.snapshot));
-        run.or_insert((BTreeSet::new(), *group_size)).0.insert(source.volume_id);
+    let mut runs = BTreeMap::<_, BTreeSet<_>>::new();
+    for (_, source) in complete {
+        runs.entry((source.created_at_ms, &*source.snapshot)).or_default().insert(source.volume_id);
     }
-    let whole_runs = runs.iter().filter(|(_, (volumes, group_size))| volumes.len() >= *group_size);
+    let whole_runs =
+        runs.iter().filter(|(_, volumes)| task.volumes.iter().all(|id| volumes.contains(id)));
     let mut kept_runs = whole_runs
         .map(|(run, _)| *run)
         .rev()
         .skip_while(|(_, snapshot)| *snapshot != task.get_snapshot_name());
     let Some((oldest_kept_ms, _)) = kept_runs.nth(keep_count - 1) else { return Vec::new() };
-    let expired = scheduled.iter().filter(|(_, source, _)| source.created_at_ms < oldest_kept_ms);
+    let expired = scheduled.iter().filter(|(_, source)| source.created_at_ms < oldest_kept_ms);
     expired.map(|(backup, ..)| backup.id).collect()
 }
 
 #[cfg(test)]
 mod tests {
     use pipevol_api::GroupMember;
-    use pipevol_backup::{BackupRecord, ScheduleMark, SnapshotDescription};
+    use pipevol_backup::{BackupRecord, SnapshotDescription};
     use pipevol_protocol::VolumeId;
 
     use super::*;
@@ -58,7 +57,7 @@ mod tests {
             volume_id: VolumeId(volume),
             snapshot: format!("run-{run}"),
             created_at_ms: run,
-            schedule: schedule.map(|name| ScheduleMark { schedule: name.into(), group_size: 2 }),
+            schedule: schedule.map(String::from),
             ..Default::default()
         };
         BackupSummary {
@@ -71,8 +70,12 @@ mod tests {
 
     fn list_expired_ids(run: u64, keep_count: usize, backups: &[BackupSummary]) -> Vec<u128> {
         let members = vec![GroupMember { volume: "db".into(), snapshot: format!("run-{run}") }];
-        let task =
-            ScheduledTask { schedule: "daily".into(), target: None, volumes: Vec::new(), members };
+        let task = ScheduledTask {
+            schedule: "daily".into(),
+            target: None,
+            volumes: vec![VolumeId(1), VolumeId(2)],
+            members,
+        };
         select_expired_backups(&task, keep_count, backups).iter().map(|id| id.0).collect()
     }
 

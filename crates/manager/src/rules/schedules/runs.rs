@@ -56,6 +56,11 @@ impl Run {
         self.deadline_ms.is_none()
     }
 
+    pub fn format_snapshot_name(&self, spec: &ScheduleSpec) -> String {
+        let suffix = if self.is_manual() { "-manual" } else { "" };
+        format!("{}-{}{suffix}", spec.name, format_time(self.due_at_ms))
+    }
+
     fn has_running_task(&self) -> bool {
         self.progress.as_ref().is_some_and(|progress| progress.running_count > 0)
     }
@@ -64,8 +69,7 @@ impl Run {
         let volumes = select_volumes(cluster, &spec.selector);
         let interval_ms = self.deadline_ms.map_or(0, |deadline_ms| deadline_ms - self.due_at_ms);
         let spread_ms = (interval_ms / 2).clamp(1, MAX_SPREAD_MS);
-        let suffix = if self.is_manual() { "-manual" } else { "" };
-        let snapshot = format!("{}-{}{suffix}", spec.name, format_time(self.due_at_ms));
+        let snapshot = self.format_snapshot_name(spec);
         let mut progress = Progress {
             waiting_tasks: Vec::new(),
             running_count: 0,

@@ -2,8 +2,8 @@
 
 use std::time::Instant;
 
-use pipevol_api::{ApiError, ErrorCode, GroupMember, ScheduleSpec};
-use pipevol_backup::ScheduleMark;
+use pipevol_api::{ApiError, BackupState, ErrorCode, GroupMember, ScheduleSpec};
+use pipevol_backup::BackupSummary;
 use pipevol_protocol::{SnapshotId, View, VolumeId};
 
 use super::Schedules;
@@ -39,10 +39,6 @@ impl ScheduledTask {
 
     pub fn get_snapshot_name(&self) -> &str {
         &self.members[0].snapshot
-    }
-
-    pub fn get_mark(&self) -> ScheduleMark {
-        ScheduleMark { schedule: self.schedule.clone(), group_size: self.volumes.len() }
     }
 
     fn is_creator(&self, snapshot: &SnapshotRecord) -> bool {
@@ -96,7 +92,7 @@ impl ScheduledTask {
         backups: &Backups,
         now: Instant,
     ) -> Result<(), ApiError> {
-        self.delete_snapshots(cluster, backups, now, |snapshots| {
+        self.delete_snapshots(cluster, backups, now, |_, snapshots| {
             snapshots.retain(|snapshot| snapshot.name == self.get_snapshot_name())
         })
     }
@@ -107,14 +103,14 @@ impl ScheduledTask {
         cluster: &mut Cluster,
         backups: &Backups,
         now: Instant,
-        select: impl Fn(&mut Vec<&SnapshotRecord>),
+        select: impl Fn(&VolumeRecord, &mut Vec<&SnapshotRecord>),
     ) -> Result<(), ApiError> {
         let mut deletions = Vec::<(VolumeId, SnapshotId)>::new();
         for record in self.list_records(cluster, now)? {
             let mut snapshots = Vec::from_iter(
                 record.iter_ready_snapshots().filter(|snapshot| self.is_creator(snapshot)),
             );
-            select(&mut snapshots);
+            select(record, &mut snapshots);
             // One that is in use is left to a later run.
             snapshots.retain(|snapshot| {
                 record.find_export(View::Snapshot(snapshot.id)).is_none()
@@ -153,21 +149,28 @@ impl Schedules {
         Ok(Some(record.spec.keep_count as usize))
     }
 
-    /// Call it once the task's snapshots, and its backups if it has a target, are complete. With a target, only the
-    /// base of the next backup stays.
+    /// Call it once the task's snapshots, and its backups if it has a target, are complete. An earlier snapshot that
+    /// has one of `stored_backups` expires at once, because the next increment has a newer base.
     pub fn delete_expired_snapshots(
         &self,
         cluster: &mut Cluster,
         backups: &Backups,
         now: Instant,
         task: &ScheduledTask,
+        stored_backups: &[BackupSummary],
     ) -> Result<(), ApiError> {
         let Some(keep_count) = self.get_keep_count(cluster, now, task)? else { return Ok(()) };
-        let keep_count = if task.target.is_some() { 1 } else { keep_count };
-        task.delete_snapshots(cluster, backups, now, |snapshots| {
+        let complete = stored_backups.iter().filter(|backup| backup.state == BackupState::Complete);
+        let identities = Vec::from_iter(
+            complete.filter_map(|backup| Some(backup.record.as_ref()?.source.identity)),
+        );
+        task.delete_snapshots(cluster, backups, now, |record, snapshots| {
             let own_index =
                 snapshots.iter().position(|snapshot| snapshot.name == task.get_snapshot_name());
-            snapshots.truncate(own_index.map_or(0, |index| (index + 1).saturating_sub(keep_count)));
+            snapshots.truncate(own_index.unwrap_or(0));
+            let mut recent = snapshots.split_off(snapshots.len().saturating_sub(keep_count - 1));
+            recent.retain(|snapshot| identities.contains(&record.get_snapshot_identity(snapshot)));
+            snapshots.extend(recent);
         })
     }
 }
