@@ -62,6 +62,8 @@ The first 50 clones were created on three disks. Spreading the base and rebalanc
 The `refill` step and the final reads did not fit that run's time limit. With 100 clones of 32 MiB on ext4, `refill` left 22 to 28 replicas on each of 11 disks,
 and at most 560 KiB for a replica. Random reads of every clone then matched.
 
+A second attempt at full size, with the limit on seeds and at a load average of 100, was stopped after 7.5 minutes. Its first 50 clones were still being rebalanced.
+
 A Linux guest booted under QEMU from two clones of an imported, compressed qcow2 file, through SeaBIOS and SYSLINUX. Each verified a file of 20 MiB on its ext4 root,
 and kept its own count of boots.
 
