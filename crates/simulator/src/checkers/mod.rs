@@ -28,9 +28,9 @@ use std::collections::BTreeMap;
 use pipevol_api::{Assignments, RecoveryPlan};
 use pipevol_checker::{OperationId, Request};
 use pipevol_protocol::{
-    CatalogChange, Checksum, Content, DiskId, ExportId, Membership, Mutation, Operation,
-    OperationResult, OwnerId, Response, ShardKey, SnapshotId, StoreRequest, View, VolumeId,
-    VolumeSpec,
+    CatalogChange, Checksum, Content, DiskId, ExportId, IntentAction, Membership, Mutation,
+    Operation, OperationResult, OwnerId, Response, ShardKey, SnapshotId, StoreRequest, View,
+    VolumeId, VolumeSpec,
 };
 use rand::Rng;
 
@@ -170,6 +170,9 @@ impl Checkers {
     fn register_base_volumes(&mut self, spec: &VolumeSpec) {
         if !self.observations.is_registered(spec.id) {
             self.register_volume(spec.id, spec.shard_count);
+        }
+        if let Some(IntentAction::Seed { volume, .. }) = spec.intent.map(|intent| intent.action) {
+            self.unreadable.seed_sources.insert((volume, spec.id));
         }
         let clone = spec.intent.and_then(|intent| intent.action.get_clone());
         if let Some(id) = clone.filter(|id| !self.observations.is_registered(*id)) {

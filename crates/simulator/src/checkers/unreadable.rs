@@ -34,6 +34,8 @@ pub(crate) struct UnreadableBlocks {
     damaged_slots: Vec<(DiskId, Checksum)>,
     pub marked_replicas: BTreeSet<(VolumeId, DiskId)>,
     clone_sources: BTreeMap<VolumeId, VolumeId>,
+    /// Each volume with a base volume that has seeded one of its replicas.
+    pub seed_sources: BTreeSet<(VolumeId, VolumeId)>,
 }
 
 /// Yields the run of each block, and the block's index within it.
@@ -80,15 +82,20 @@ impl UnreadableBlocks {
         self.failure_times.get(&(key, block, disk)) >= Some(&since)
     }
 
-    /// A mark that a clone inherits precedes all of the clone's mutations.
+    /// A mark that a clone or a seed inherits precedes all of the clone's mutations.
     fn find_mark(&self, key: ShardKey, block: BlockIndex) -> Option<Position> {
-        let mut marks = self.marks.get(&key).into_iter().flatten();
-        marks.rfind(|(blocks, _)| blocks.contains(&block)).map(|(_, position)| *position).or_else(
-            || {
+        let find_own_mark = |volume| {
+            let mut marks = self.marks.get(&ShardKey { volume, ..key })?.iter();
+            marks.rfind(|(blocks, _)| blocks.contains(&block)).map(|(_, position)| *position)
+        };
+        find_own_mark(key.volume).or_else(|| {
+            let mut bases = self.seed_sources.iter().filter(|(volume, _)| *volume == key.volume);
+            let inherited = bases.find_map(|(_, base)| find_own_mark(*base)).or_else(|| {
                 let source = ShardKey { volume: *self.clone_sources.get(&key.volume)?, ..key };
-                self.find_mark(source, block).map(|_| Position::default())
-            },
-        )
+                self.find_mark(source, block)
+            });
+            inherited.map(|_| Position::default())
+        })
     }
 
     pub(super) fn record_request(
