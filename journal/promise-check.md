@@ -322,6 +322,41 @@ how often each was entered, from the episodes' own evidence and the nodes' debug
 
 As a control, the check of groups failed in its first run on snapshots that three concurrent commands had taken. The check of diffs has a self-test.
 
+### Runs
+
+All ran on a 32-core VM whose load average was mostly 70 to 190, with the clusters' data on ext4. The debug builds also check the product's assertions.
+
+| Commit | Build | Episodes passed | Requests |
+|---|---|---|---|
+| 7538acc | Release | 106 of 106 | 7.5 million |
+| 282fed7c | Debug | 75 of 75 | 4.5 million |
+| 9cc2e3f7 | Release | 121 of 121 | 7.9 million |
+| 1319e810 | Debug | 150 of 150 | 7.0 million |
+| f90d4597, after the last change of the data path | Release | 150 of 150 | 9.2 million |
+
+The last run entered each mechanism:
+
+| Mechanism | Times | Mechanism | Times |
+|---|---|---|---|
+| Joined channels | 6,594 | Migrations | 28 |
+| Links with subtasks | 650 | Repairs without a controller | 5 |
+| Evictions, of which by a planned stop | 1,418, 24 | Replicas from a seed | 9 |
+| Learners | 78 | Crashes in a defragmentation | 6 |
+| Handovers, and cancelled ones | 49, 1 | Faults during a backup or restore | 24 |
+| Upgraded nodes | 36 | Checked groups and diffs | 19, 92 |
+| Backlogs above the idle ring | 2 | Paused rebuilds | **0** |
+
+On f90d4597, `scripts/test-disk-faults --rounds 4 power-loss` passed both loads on ext4 and on xfs. Clusters of all five releases were killed under load and started with that commit. Each passed a checked
+read load, 3 s of the main job and `volume verify`; 0.1.0 needed the documented detach. A later change of the schedules passed four runs of the episodes for schedules and backups.
+
+The Python client is too slow for the main job's rate. So a faster checking client from an earlier review, which is not in this repository and also speaks vhost-user-blk, ran seven times on commits
+from 2389551 to f90d4597. It sent 47 million requests through 328 faults and 185 handovers, with no stale, torn or lost block. An eighth run ended in an error of its own script, after its data checks had reported nothing.
+
+### Not covered
+
+No episode paused a rebuild for a more urgent one, and nothing counts early commits or shared flushes. The backups used a directory target, not S3. No episode has a schedule with a target, `node evacuate`, a base
+that spreads for its load, or old metadata beside a learner, a migration or a repair owner. No run had separate hosts.
+
 ### Findings
 
 | Finding | Outcome |
