@@ -169,3 +169,33 @@ fn takeover_after_a_recovery_and_a_power_loss_discards_a_damaged_unacknowledged_
     };
     run_scenario().unwrap();
 }
+
+/// Open: see journal/bugs/rolled-back-members-hide-eviction.md.
+#[test]
+#[should_panic(expected = "which is stale or foreign")]
+fn evicted_replica_serves_nothing_after_a_rollback_of_the_members_and_a_recovery() {
+    let run_scenario = || {
+        let mut simulation = start_volume(3, 3)?;
+        write_durable_block(&mut simulation)?;
+        simulation.run_for(60 * SECOND)?;
+        let backup = back_up_metadata(&simulation);
+        let images = [1, 2].map(|index| simulation.cluster.save_disk_image(REPLICAS[index]));
+        let faults = CommitFaults { assignment_delay: 60 * SECOND, ..Default::default() };
+        simulation.cluster.set_commit_faults(faults);
+        simulation.cluster.kill_node(REPLICAS[0])?;
+        write_durable_block(&mut simulation)?;
+        simulation.kill_all_nodes()?;
+        simulation.cluster.discard_held_traffic();
+        for (node, image) in REPLICAS[1..].iter().zip(images) {
+            simulation.cluster.restore_disk(*node, image)?;
+        }
+        simulation.cluster.restore_metadata(backup)?;
+        simulation.cluster.remove_all_faults();
+        simulation.run_for(10 * SECOND)?;
+        recover_metadata(&mut simulation, false)?;
+        simulation.run_for(60 * SECOND)?;
+        simulation.restore_export(VOLUME)?;
+        simulation.read_block(0)
+    };
+    run_scenario().unwrap();
+}
