@@ -23,8 +23,9 @@ commit; a later commit may give the seed another schedule. Models diagnosed them
 | d736b2b | 100,000 from 813964125006 | 0 | |
 | 36a77b4 | 200,000 | 2 | An `EIO` after a crash of every process and a recovery (684855456174), whose outline is that of the unreadable write, and a [disk that stayed full](#a-replaced-disk-that-stayed-full) (684855449552) |
 | 3baa031 | 200,000 from 987381342878 | 4 | All follow a [recovery that accepted a loss](#four-seeds-after-a-lossy-recovery). Three are fixed. |
+| f90d4597 | 200,000 from 525453177761 | 5 | [Five seeds](#five-seeds-of-f90d4597), of which one returns old data after four faults |
 
-Two open bugs can still fail a seed: that unreadable write, and the two members with damaged last writes. So can the false report that follows.
+Four open bugs can still fail a seed: that unreadable write, the two members with damaged last writes, and the two that f90d4597's seeds found. So can the false report that follows.
 The replays of the six seeds of 643f3c7 and d259a13 show each cause, so none of those verdicts is only probable.
 
 ## An assignment that outlasts its fault
@@ -92,3 +93,13 @@ read undoes the mark. In `replacement_does_not_repeat_the_retries_of_the_rebuild
 
 Seed 80335977997 of 9318e9ac waited for the export of a snapshot that did not exist. The simulator took a new snapshot's id from the last completed intent, which was the deletion of a failed
 group's snapshot. A first fix read the id from the metadata instead, but under the wrong key, and its fallback to the old rule hid that. The key is corrected, and the fallback is gone.
+
+## Five seeds of f90d4597
+
+| Seed | Violation | Cause | Outcome |
+|---|---|---|---|
+| 525453352770 | Old data | [Both members' disks were rolled back](bugs/rolled-back-members-hide-eviction.md) past an eviction, and the controller and the metadata were lost. | Open, with a test that is expected to fail |
+| 525453180159 | A liveness check | Rebalancing [repeats a stalled move](bugs/rebalancing-repeats-stalled-move.md). | Open, without a directed test |
+| 525453365901 | No verification without mismatches | Probably the same: a volume with one copy and lost blocks gains a second replica every 45 s. | Open, and judged only by its outline |
+| 525453230784 | An unexplained `EIO` | Probably the [damaged write after a recovery](bugs/damaged-write-after-recovery.md#what-remains). | Open, and judged only by its outline |
+| 525453204123 | A false report | The checker did not know that a seeded clone inherits its base's lost marks. | Fixed in the checker |

@@ -79,3 +79,4 @@ Another model, which wrote none of them, read 9217852 and each later commit that
 | 68867b6f turns the scrub off in `member_that_is_somewhat_slower_than_its_loaded_peers_is_not_evicted`, and runs ten seeds | A narrower workload. With the scrub, 6 of 200 seeds evicted a member that runs for 0.1 ms in each round, and so needs over 5 s for one scrub step. That eviction remains, and no test covers it. |
 | be23d0f6 expects a small store's checkpoint to spread over two fifths of its writes | This follows the new pacing. It allows a higher peak cost for small stores, and now bounds it from both sides. |
 | 00f9d521 compares file identities only by equality | Right: each disk has its own. |
+| f0c7c1f8 changes the oracle of the fleet test, and dfff69fb changes another check | The first is right, and the second is stricter. |
