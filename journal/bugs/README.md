@@ -21,10 +21,12 @@ All or part of each is a [known issue](../../docs/known-issues.md).
 - [Damage on two members stopped a takeover](protected-members-block-takeover.md)
 - [QEMU waited without a bound after the controller's host crashed](qemu-hangs-after-host-crash.md)
 - [A recovery listed a loss for each queued rebuild](queued-rebuild-counts-as-loss.md)
+- [Rebalancing repeats the move of a volume with an unreadable block](rebalancing-repeats-stalled-move.md)
 - [After a metadata recovery, a finished restore's volume was deleted](recovered-restore-deletes-volume.md)
 - [A recovered volume waited for a member that it did not need](recovery-awaits-dead-member.md)
 - [A member that reconnects on a saturated network makes writes time out](restarted-member-lags-on-congested-link.md)
 - [A restore during an upgrade from 0.2.0 fails a cleanly stopped export](restore-after-upgrade-fails-export.md)
+- [After a recovery, an evicted replica serves beside members that were rolled back](rolled-back-members-hide-eviction.md)
 - [Writes that saturated the network evicted members down to one copy](saturated-network-evicts-members.md)
 - [Equally slow disks evicted members in a takeover, and no rebuild finished](slow-disks-in-takeover.md)
 - [Sustained writes miss the latency target, and have evicted working replicas](sustained-load.md)
