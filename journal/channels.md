@@ -161,7 +161,7 @@ the check for progress and the end of the write task, each failed a test in `io/
 ## Subtasks stop when they are needed most
 
 Commit 3baa031 stops offloading while a client keeps its queue full, because subtasks had cost such a client a third of its rate. That restored depth 64:
-151,000 to 168,000 writes/s, against 89,000 to 162,000 for 0.5.0 ([every trial](../docs/performance.md#ram-disks)).
+151,000 to 168,000 writes/s, against 89,000 to 162,000 for 0.5.0 ([every trial](earlier-figures.md#ram-disks)).
 
 It probably has a trap. A client with a fixed rate that falls behind also keeps its queue full, so it loses the subtasks just when it needs them to catch up. Of nine trials at 200,000 or
 256,000 writes/s, four took 11.8 to 14.8 cores, as with subtasks, and had a p99 of 2.1 to 39 ms. The other five took 8.3 to 9.9 cores, as without them, and had 114 to 1,086 ms.

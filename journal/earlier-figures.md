@@ -2,6 +2,73 @@
 
 They include the only measurements of a peer, of two cores, and of the store's space and recovery.
 
+## Commit 3baa031, between releases 0.5.0 and 0.6.0
+
+On RAM disks, one volume takes 80,000 random writes/s and 500 flushes/s at a p99 of 1.5 to 1.6 ms, on 3.8 cores. The target of
+256,000 writes/s at a p99 under 2 ms is not met yet. The highest rate at which a trial below stayed under 2 ms is 128,000.
+
+### Method
+
+Commit 3baa031 alternates with release 0.5.0 on a 32-core VM without AVX-512, which runs the client and all nodes. Volumes have three copies,
+TLS and default settings, and were filled and then overwritten at random. The *main job* is uniform 4 KiB writes over NBD at a fixed rate, with 500 flushes/s
+and a flush stall of 50 ms each second on one replica. Its latency counts from the scheduled send. *Cores* is the CPU time of the controller and the replicas, divided by the wall time.
+
+A cell lists all three trials. The VM's host was busy, and an asterisk marks a trial in which it withheld 0.1 cores or more. Such a trial says little about latency.
+
+### RAM disks
+
+Each disk operation has 100 µs of injected latency. A trial lasts 4 s on a volume of 2 GiB, and the main job has up to 1,024 requests in flight.
+
+```sh
+experiments/measure_event_loops.py target/release/pipevol --size-mib 2048 --duration 4 \
+    --cases "2k 80k 128k 200k 256k 256k/z qd64 qd1024 mixed64 read64 qd1 commit fio64 80k/v 15x2000 tenants"
+```
+
+| Case | Figure | pipevol | Its cores | Release 0.5.0 | Its cores |
+|---|---|---|---|---|---|
+| Main job at 2,000 writes/s | p99, ms | 0.96, 0.85, 1.02 | 1.2–1.3 | 1.26, 0.72, 2.49 | 1.8–2.4 |
+| At 80,000 | p99, ms | 1.52, 1.62, 1.55 | 3.7–3.9 | 3.21\*, 1.27, 8.20\* | 5.9–6.2 |
+| The same through vhost-user-blk | p99, ms | 28\*, 9.3\*, 1.62 | 3.9–5.2 | 22\*, 1.27, 1.32 | 5.6–6.1 |
+| At 128,000 | p99, ms | 704\*, 1.87, 23\* | 6.1–7.3 | 13\*, 2.56, 27\* | 6.5–7.0 |
+| At 200,000 | p99, ms | 39, 2.06, 294\* | 9.4–12.9 | 932\*, 24, 989\* | 7.7–8.2 |
+| At 256,000 | p99, ms | 11, 3.12, 674 | 9.6–14.8 | 1,797\*, 603, 1,859\* | 8.1–8.7 |
+| The same with zipf addresses | p99, ms | 1,086\*, 114, 207 | 8.3–9.9 | 1,804\*, 241, 1,655 | 8.4–8.8 |
+| 15 volumes, each with 2,000 writes/s and 100 flushes/s | Highest p99, ms | 2.35, 44\*, 2.12 | 8.8–9.7 | 105\*, 1.35, 8.18 | 10.4–15.1 |
+| 14 volumes at 1,000 writes/s beside a saturating one | Highest p99, ms | 4.98, 17\*, 4.33 | 10.4–13.4 | 78\*, 2.01, 45\* | 6.7–12.9 |
+| A write and a flush at depth 1 | p50, ms | 0.42\*, 0.39, 0.47 | 5.2–6.2 | 0.96, 0.82, 0.83 | 3.3–3.4 |
+| | p99, ms | 1.90\*, 0.63, 0.93 | | 2.63, 0.99, 1.06 | |
+| Writes at depth 1 | Thousands/s | 4.1, 5.3, 4.7 | 1.7–1.8 | 4.3\*, 9.2, 9.2 | 3.3–4.1 |
+| Writes at depth 64 | Thousands/s | 151, 168, 154 | 7.9–8.7 | 89\*, 162, 133 | 7.6–8.9 |
+| The same from fio | Thousands/s | 95, 125, 100 | 8.0–9.4 | 88\*, 111, 99 | 8.3–8.8 |
+| Writes at depth 1,024 | Thousands/s | 192\*, 126\*, 276 | 5.7–9.0 | 141\*, 246, 158 | 7.3–8.7 |
+| 70% reads at depth 64 | Thousands/s | 151, 141, 201 | 7.3–8.4 | 69\*, 191, 183 | 6.0–9.0 |
+| Reads at depth 64 | Thousands/s | 180, 171, 194 | 6.0–6.4 | 94\*, 208, 211 | 6.4–8.9 |
+
+The [counted limit](wake-ups.md) of the main job at 80,000 writes/s is 1.45 cores, and that of the 15 volumes is 2.2.
+A client that waits for each reply, or that mostly reads, is slower than with 0.5.0, probably because a node spends less CPU time on polling.
+
+### One replica on ext4
+
+The main job runs for 60 s at 80,000 writes/s on a volume of 4 GiB, with up to 256 requests in flight. The other two replicas are on tmpfs. The VM's virtual disk
+slows down for seconds at a time, and no disk probe ran beside these trials. Here an asterisk marks a run in which the VM waited 20 core-seconds or more for its host.
+
+```sh
+experiments/measure_slow_disk.py --disk-directory /var/tmp --size-gib 4 --duration 60
+```
+
+| Figure | pipevol | Release 0.5.0 |
+|---|---|---|
+| Write p99, ms | 1.86, 1.89, 1,598\* | 2.12, 2,162\*, 135\* |
+| Write p99.9, ms | 25, 3.9, 1,682\* | 182, 2,171\*, 172\* |
+| Flush p50, ms | 1.94, 1.96, 2.30\* | 2.57, 3.90\*, 3.08\* |
+| Flush p99, ms | 992, 892, 1,254\* | 290, 518\*, 728\* |
+| Device flushes/s | 1,047, 1,054, 930 | 2,953, 2,440, 2,690 |
+| Cores | 4.0, 4.2, 4.6 | 5.8, 5.9, 5.9 |
+| That replica's peak memory, with its staging ring, GiB | 2.9, 2.8, 3.1 | 0.2 |
+| Evictions | None | None |
+
+Writes mostly [ride out the disk's slow periods](../docs/replica-node.md#slow-disks), and flushes wait for the backlog. Their p99 is higher than that of 0.5.0.
+
 ## The figures that release 0.5.0 published
 
 **In the best short trials on a real disk, the main job has a p99 of about 1.6 ms on 5.7 cores.** Other trials below reached

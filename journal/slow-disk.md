@@ -94,7 +94,7 @@ A replica's resident memory was 4.3 to 4.6 GiB in these runs, against 0.13 in 0.
 
 So writes no longer wait for the disk, and flushes do. In a slow period the device completes barely more than the load, at about 21 KiB a request. Only longer requests can help there.
 
-The final code, 3baa031, later ran [three trials of 60 s](../docs/performance.md#one-replica-on-ext4) alternately with 0.5.0, on 4 GiB and without the probe. None had an eviction, and two met
+The final code, 3baa031, later ran [three trials of 60 s](earlier-figures.md#one-replica-on-ext4) alternately with 0.5.0, on 4 GiB and without the probe. None had an eviction, and two met
 2 ms. In the third the write p99 was 1.6 s, although the longest flush took 1.7 s, which the ring should cover. The flush p99 was 0.9 to 1.3 s, against 0.3 to 0.7 s for 0.5.0. Neither has a confirmed cause.
 
 ## Wrong guesses
