@@ -75,7 +75,7 @@ The drain takes about 7 ms, the stop and `execve` 35 ms, and the registration 10
 | `scripts/test-handover guest`, with three of `cluster restart` | 122 ms on vhost-user-blk, 88 ms on QEMU's NBD client and 147 ms on kernel NBD, with no error |
 | `scripts/fleet-test --nodes 20 --rate 300`, with 300 volumes | The phase `restart` took 20 s, with no error. The longest request took 92 ms. |
 | `scripts/fleet-test --nodes 100 --workers 4`, with 1,500 volumes | 80 s, with no error. The longest request took 333 ms. |
-| `scripts/fleet-test` with 400 servers | **Not completed.** Nodes were already timing out on the shared VM. The restart raised its load average to 900, and the run was stopped. |
+| `scripts/fleet-test` with 400 servers | **Not completed.** Nodes were already timing out on the shared VM. The restart raised its load average to 900, and the run was stopped. [A later run](repair-budget.md#the-fleet-test-on-one-machine) on an idle VM was stopped after 587 of 801 restarts. |
 | `scripts/test-handover systemd`, with systemd 252 in an emulated guest | `systemctl reload` of each role and `cluster restart` keep a kernel NBD device. A refused reload leaves the old process. |
 | 3,000 fresh seeds, of which 403 passed connections to a successor | No violation |
 

@@ -89,7 +89,13 @@ Creating and attaching 6,000 volumes took 131 s, against 15 s on an idle VM. The
 But the manager used 98% of a core, and `cluster restart` then began. Heartbeats timed out 6,086 times in four minutes, the load average reached 900, and only the manager and two racks had restarted.
 I stopped the run, so its later phases and that phase's error counts are missing. The manager marked five disks or nodes as slow meanwhile.
 
-Whether the manager fell behind only for lack of CPU time is not known. With 30 servers, in two runs side by side, it used 5.7% of a core where that of 0.5.0 used 4.8%. **Repeat the run on an idle machine.**
+Whether the manager fell behind only for lack of CPU time is not known. With 30 servers, in two runs side by side, it used 5.7% of a core where that of 0.5.0 used 4.8%.
+
+**On an idle VM, the run with 400 servers passes without the phase `restart`.** That was one run of the product code of f90d4597. No phase had an I/O error or a wrong read. Three copies returned 6.6 s after a node's kill
+and 14.1 s after a rack's, during which writes paused for up to 3.1 s. A cold start took 48 s. **The manager still used 96% of a core in the steady state,** with 179 transactions/s, where [three managers took 58%](fleet.md) in an
+earlier release. I did not find why.
+
+A second run included `restart`, and I ended it at my own time limit, four minutes into that phase. It was advancing: 587 of the 801 restarts had been ordered, the last for a controller node. Its error counts and pauses are missing.
 
 With 60 servers and 900 volumes, and without the restart, a node's 46 volumes had three copies 5.8 s after the kill, and a rack's 271 after 6.6 s. Both include a grace period of 5 s.
 
