@@ -6,15 +6,17 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::time::Duration;
 
-use pipevol_frontend::nbd::wire::{self, ExportInfo, Greeting, OptionHeader, OptionReplyHeader};
+use pipevol_frontend::nbd::client::{
+    NegotiationError, answer_greeting, format_error_reply, read_message, read_option_reply,
+    request_export, send_option,
+};
+use pipevol_frontend::nbd::wire::{self, ExportInfo};
 use rustix::net::sockopt::{Timeout, set_socket_timeout};
-use zerocopy::{FromBytes, IntoBytes};
 
 use super::tls::{TlsSession, build_tls_error};
 use super::uri::Endpoint;
 use crate::{ClientError, Export};
 
-const MAX_OPTION_REPLY_BYTES: usize = 2 * wire::MAX_STRING_BYTES;
 const EXPORT_NAME_PADDING_BYTES: usize = 124;
 
 pub(super) fn open_export(
@@ -62,12 +64,7 @@ fn negotiate_export(
     name: &str,
     tls: Option<&mut TlsSession>,
 ) -> Result<ExportInfo, ClientError> {
-    let greeting: Greeting = read_message(stream)?;
-    if greeting.init_magic != wire::INIT_MAGIC || greeting.option_magic != wire::OPTION_MAGIC {
-        return Err(ClientError::Protocol("expected an NBD newstyle greeting".into()));
-    }
-    let is_fixed = greeting.flags.get() & wire::FLAG_FIXED_NEWSTYLE != 0;
-    stream.write_all(&if is_fixed { wire::FLAG_C_FIXED_NEWSTYLE } else { 0 }.to_be_bytes())?;
+    let is_fixed = answer_greeting(stream)?;
     let Some(tls) = tls else { return select_export(stream, name, is_fixed) };
     request_tls(stream, is_fixed)?;
     // In TLS 1.3, the refusal of a client certificate arrives after the client's handshake has ended.
@@ -95,8 +92,8 @@ fn select_export(
     name: &str,
     is_fixed: bool,
 ) -> Result<ExportInfo, ClientError> {
-    if is_fixed && let Some(info) = request_go(stream, name)? {
-        return Ok(info);
+    if is_fixed && let Some(details) = request_export(stream, wire::OPT_GO, name)? {
+        return Ok(details.info);
     }
     send_option(stream, wire::OPT_EXPORT_NAME, name.as_bytes())?;
     let info: ExportInfo = read_message(stream)?;
@@ -104,64 +101,23 @@ fn select_export(
     Ok(info)
 }
 
-/// Returns `None` if the server does not support `NBD_OPT_GO`.
-fn request_go(
-    stream: &mut (impl Read + Write),
-    name: &str,
-) -> Result<Option<ExportInfo>, ClientError> {
-    let request = [&(name.len() as u32).to_be_bytes(), name.as_bytes(), &[0, 0]].concat();
-    send_option(stream, wire::OPT_GO, &request)?;
-    let mut info = None;
-    loop {
-        match read_option_reply(stream)? {
-            (wire::REP_ACK, _) if info.is_some() => return Ok(info),
-            (wire::REP_ACK, _) => {
-                return Err(ClientError::Protocol("NBD_OPT_GO returned no NBD_INFO_EXPORT".into()));
-            }
-            (wire::REP_INFO, data) => {
-                if let Some(data) = data.strip_prefix(&wire::INFO_EXPORT.to_be_bytes()) {
-                    info = ExportInfo::read_from_bytes(data).ok();
-                }
-            }
-            (wire::REP_ERR_UNSUP, _) => return Ok(None),
-            (reply_type, data) => {
-                return Err(ClientError::Refused(format_error_reply(reply_type, &data)));
-            }
+impl From<NegotiationError> for ClientError {
+    fn from(error: NegotiationError) -> Self {
+        match error {
+            NegotiationError::Io(cause) => Self::Io(cause),
+            NegotiationError::Protocol(message) => Self::Protocol(message),
+            NegotiationError::Refused(message) => Self::Refused(message),
         }
     }
-}
-
-/// Returns the type and the data of the reply.
-fn read_option_reply(stream: &mut impl Read) -> Result<(u32, Vec<u8>), ClientError> {
-    let header: OptionReplyHeader = read_message(stream)?;
-    let length = header.length.get() as usize;
-    if header.magic != wire::OPTION_REPLY_MAGIC || length > MAX_OPTION_REPLY_BYTES {
-        return Err(ClientError::Protocol(format!("invalid option reply {header:?}")));
-    }
-    let mut data = vec![0; length];
-    stream.read_exact(&mut data)?;
-    Ok((header.reply_type.get(), data))
-}
-
-fn format_error_reply(reply_type: u32, data: &[u8]) -> String {
-    format!("{:?} (error {reply_type:#x})", String::from_utf8_lossy(data))
-}
-
-fn send_option(stream: &mut impl Write, option: u32, data: &[u8]) -> std::io::Result<()> {
-    stream.write_all(&[OptionHeader::new(option, data.len() as u32).as_bytes(), data].concat())
-}
-
-fn read_message<M: FromBytes + IntoBytes>(stream: &mut impl Read) -> std::io::Result<M> {
-    let mut message = M::new_zeroed();
-    stream.read_exact(message.as_mut_bytes())?;
-    Ok(message)
 }
 
 #[cfg(test)]
 mod tests {
     use std::net::Shutdown;
 
+    use pipevol_frontend::nbd::wire::OptionHeader;
     use pipevol_frontend::nbd::{self, Handshake};
+    use zerocopy::IntoBytes;
 
     use super::*;
 

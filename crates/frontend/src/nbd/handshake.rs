@@ -8,7 +8,7 @@ use zerocopy::{FromBytes, IntoBytes};
 
 use super::block_status::{ALLOCATION_CONTEXT_ID, BITMAP_CONTEXT_ID, StatusContexts};
 use super::wire::*;
-use super::{ProtocolError, Transmission, compute_message_length};
+use super::{ExportDescription, ProtocolError, Transmission, compute_message_length};
 
 const MAX_OPTION_BYTES: u32 = 64 << 10;
 const MAX_OPTION_COUNT: usize = 256;
@@ -54,6 +54,7 @@ enum TlsState {
 pub struct Handshake {
     export: Export,
     aliases: Vec<String>,
+    description: Option<ExportDescription>,
     /// The full name of each dirty bitmap's context, and the snapshot that it compares with.
     bitmaps: Vec<(String, SnapshotId)>,
     tls: TlsState,
@@ -75,6 +76,7 @@ impl Handshake {
         Self {
             export,
             aliases: vec![String::new()],
+            description: None,
             bitmaps: Vec::new(),
             tls: TlsState::Unsupported,
             offers_multi_conn: true,
@@ -87,6 +89,10 @@ impl Handshake {
     /// Replaces the other names of the export. At first that is the empty name, of the default export.
     pub fn set_aliases(&mut self, aliases: Vec<String>) {
         self.aliases = aliases;
+    }
+
+    pub fn set_description(&mut self, description: ExportDescription) {
+        self.description = Some(description);
     }
 
     /// Offers the differences from the snapshot `base` as the dirty bitmap `name`.
@@ -237,6 +243,9 @@ impl Handshake {
         };
         append_info(INFO_EXPORT, self.build_export_info().as_bytes());
         append_info(INFO_NAME, self.export.name.as_bytes());
+        if let Some(description) = self.description {
+            append_info(INFO_DESCRIPTION, description.to_string().as_bytes());
+        }
         append_info(INFO_BLOCK_SIZE, block_sizes.as_bytes());
         Ok(())
     }

@@ -4,12 +4,17 @@
 //! caller asks `parse_message_length` how long the next message is, receives until it has that many
 //! bytes (asking again as they arrive), and passes exactly that message on. Every length is checked
 //! against a limit before the caller allocates for it.
+//!
+//! [`client`] has the other side of the handshake.
 
 mod block_status;
+pub mod client;
+mod description;
 mod handshake;
 mod transmission;
 pub mod wire;
 
+pub use description::ExportDescription;
 pub use handshake::{Export, Handshake, HandshakeStep};
 pub use transmission::{ClientMessage, ReplyContext, ReplyWriter, Transmission};
 

@@ -58,6 +58,7 @@ pub const REP_ERR_TOO_BIG: u32 = REP_FLAG_ERROR | 9;
 
 pub const INFO_EXPORT: u16 = 0;
 pub const INFO_NAME: u16 = 1;
+pub const INFO_DESCRIPTION: u16 = 2;
 pub const INFO_BLOCK_SIZE: u16 = 3;
 
 pub const CMD_READ: u16 = 0;

@@ -91,7 +91,7 @@ impl ExportSet {
             let states = inherited.extract_if(.., |state| state.id == export.spec.id);
             match &mut export.server {
                 Server::Nbd(server) => {
-                    server.set_base_snapshots(&assignment.base_snapshots);
+                    server.apply_assignment(assignment);
                     let connections = states.flat_map(|state| state.nbd_connections);
                     connections.for_each(|connection| server.adopt_connection(connection));
                 }

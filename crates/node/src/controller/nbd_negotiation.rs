@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 
-use pipevol_api::{ExportSpec, Subject, TlsCredential};
-use pipevol_frontend::nbd::{self, Handshake, HandshakeStep, Transmission};
+use pipevol_api::{ExportSpec, Subject, TlsCredential, VolumeAssignment};
+use pipevol_frontend::nbd::{self, ExportDescription, Handshake, HandshakeStep, Transmission};
 use pipevol_io::{HandshakeSet, Stream, TlsSocket, count_unacknowledged_bytes};
 use pipevol_protocol::{SnapshotId, View, VolumeId};
 use rustls::ServerConfig;
@@ -32,6 +32,7 @@ const UNIX_SEND_BUFFER_BYTES: usize = 2 << 20;
 pub struct NbdServer {
     spec: ExportSpec,
     volume: VolumeId,
+    io_timeout_ms: u64,
     base_snapshots: Vec<(SnapshotId, String)>,
     /// Accepts only the client certificates of this export.
     tls: Option<Arc<ServerConfig>>,
@@ -57,6 +58,7 @@ impl NbdServer {
         Self {
             spec,
             volume,
+            io_timeout_ms: 0,
             base_snapshots,
             tls,
             permits,
@@ -66,8 +68,10 @@ impl NbdServer {
         }
     }
 
-    /// The export of a snapshot offers a dirty bitmap for each of `snapshots` that is older.
-    pub fn set_base_snapshots(&mut self, snapshots: &[(SnapshotId, String)]) {
+    /// The export of a snapshot offers a dirty bitmap for each base snapshot that is older.
+    pub fn apply_assignment(&mut self, assignment: &VolumeAssignment) {
+        self.io_timeout_ms = assignment.spec.io_timeout_ms;
+        let snapshots = &assignment.base_snapshots;
         let is_older = |id| matches!(self.spec.view, View::Snapshot(own_id) if id < own_id);
         self.base_snapshots = snapshots.iter().filter(|(id, _)| is_older(*id)).cloned().collect();
     }
@@ -88,6 +92,11 @@ impl NbdServer {
         let mut greeting = Vec::new();
         let mut handshake = Handshake::new(description, &mut greeting);
         handshake.set_aliases(names);
+        handshake.set_description(ExportDescription {
+            volume: self.volume,
+            export: export.id,
+            io_timeout_ms: self.io_timeout_ms,
+        });
         self.base_snapshots.iter().for_each(|(id, name)| handshake.add_dirty_bitmap(name, *id));
         if export.is_single_connection {
             handshake.disable_multi_conn();
