@@ -21,6 +21,7 @@ pub const NBD_CREDENTIAL_FILE_NAMES: [&str; 3] =
 
 const MAX_TLS_NAMES: usize = 16;
 const NODE_URI_PREFIX: &str = "pipevol:node:";
+const PLUGIN_URI_PREFIX: &str = "pipevol:plugin:";
 const EXPORT_URI_PREFIX: &str = "pipevol:export:";
 const OPERATOR_URI: &str = "pipevol:operator";
 const TLS_NAME_URI_PREFIX: &str = "pipevol:name:";
@@ -31,6 +32,8 @@ const ISSUE_TIME_URI_PREFIX: &str = "pipevol:issued:";
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Subject {
     Node(NodeIdentity),
+    /// The CSI plugin on the host of this controller node.
+    NodePlugin(NodeIdentity),
     /// A client of the API. Its token decides its role.
     Operator,
     /// A client of one attachment of one volume or snapshot.
@@ -44,6 +47,7 @@ impl Subject {
     pub(crate) fn format_uri(&self) -> String {
         match self {
             Self::Node(identity) => format!("{NODE_URI_PREFIX}{identity}"),
+            Self::NodePlugin(identity) => format!("{PLUGIN_URI_PREFIX}{identity}"),
             Self::Operator => OPERATOR_URI.into(),
             Self::ExportClient { volume, export_id } => {
                 format!("{EXPORT_URI_PREFIX}{volume}:{export_id}")
@@ -54,6 +58,8 @@ impl Subject {
     fn parse_uri(uri: &str) -> Option<Self> {
         if let Some(identity) = uri.strip_prefix(NODE_URI_PREFIX) {
             NodeIdentity::parse(identity).map(Self::Node)
+        } else if let Some(identity) = uri.strip_prefix(PLUGIN_URI_PREFIX) {
+            NodeIdentity::parse(identity).map(Self::NodePlugin)
         } else if let Some(export) = uri.strip_prefix(EXPORT_URI_PREFIX) {
             let (volume, id) = export.split_once(':')?;
             Some(Self::ExportClient {

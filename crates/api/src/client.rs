@@ -72,6 +72,10 @@ impl Client {
         self.list_pages("volumes").await
     }
 
+    pub async fn get_volume_page(&self, query: &PageQuery) -> Result<Page<VolumeInfo>, ApiError> {
+        self.get_page("volumes", query).await
+    }
+
     pub async fn get_volume(&self, volume: &str) -> Result<VolumeInfo, ApiError> {
         self.send_empty(Method::GET, &format_volume_path(volume, "")?).await
     }
@@ -119,6 +123,21 @@ impl Client {
         self.send_empty(Method::POST, &format_volume_path(volume, "/detach")?).await
     }
 
+    /// Detaches the volume only if it still has that export.
+    pub async fn detach_export(&self, volume: &str, export_id: u64) -> Result<(), ApiError> {
+        let request = DetachRequest { export_id: Some(export_id) };
+        self.send_json(Method::POST, &format_volume_path(volume, "/detach")?, &request).await
+    }
+
+    /// Returns once the export is fenced.
+    pub async fn release_volume(
+        &self,
+        volume: &str,
+        request: &ReleaseRequest,
+    ) -> Result<(), ApiError> {
+        self.send_json(Method::POST, &format_volume_path(volume, "/release")?, request).await
+    }
+
     /// Waits for as long as the volume's controller works on the comparison.
     pub async fn verify_volume(&self, volume: &str) -> Result<VerifyReport, ApiError> {
         let client = self.clone().with_completion_timeout(Duration::MAX);
@@ -157,6 +176,13 @@ impl Client {
     /// Oldest first.
     pub async fn list_snapshots(&self, volume: &str) -> Result<Vec<SnapshotInfo>, ApiError> {
         self.send_empty(Method::GET, &format_volume_path(volume, "/snapshots")?).await
+    }
+
+    pub async fn get_snapshot_page(
+        &self,
+        query: &SnapshotQuery,
+    ) -> Result<Page<VolumeSnapshot>, ApiError> {
+        self.get_page("snapshots", query).await
     }
 
     /// One page of the ranges in which `snapshot` differs from `query.base`.
@@ -208,6 +234,14 @@ impl Client {
 
     pub async fn get_node(&self, node: &str) -> Result<NodeInfo, ApiError> {
         self.send_empty(Method::GET, &format_node_path(node, "")?).await
+    }
+
+    pub async fn list_node_attachments(&self, node: &str) -> Result<NodeAttachments, ApiError> {
+        self.send_empty(Method::GET, &format_node_path(node, "/attachments")?).await
+    }
+
+    pub async fn create_plugin_credential(&self, node: &str) -> Result<PluginCredential, ApiError> {
+        self.send_empty(Method::POST, &format_node_path(node, "/plugin-credentials")?).await
     }
 
     pub async fn cordon_node(&self, node: &str) -> Result<NodeInfo, ApiError> {
@@ -343,14 +377,22 @@ impl Client {
         let mut items = Vec::new();
         let mut query = PageQuery::default();
         loop {
-            let page: Reply<Vec<T>> =
-                self.send_request(Method::GET, path, |request| request.query(&query)).await?;
-            items.extend(page.body);
+            let page = self.get_page::<T>(path, &query).await?;
+            items.extend(page.items);
             query.after = page.next_after;
             if query.after.is_none() {
                 return Ok(items);
             }
         }
+    }
+
+    async fn get_page<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        query: &impl Serialize,
+    ) -> Result<Page<T>, ApiError> {
+        let reply = self.send_request(Method::GET, path, |request| request.query(query)).await?;
+        Ok(Page { items: reply.body, next_after: reply.next_after })
     }
 
     async fn send_empty<T: DeserializeOwned>(

@@ -15,6 +15,13 @@ pub const MAX_PAGE_LENGTH: usize = 1000;
 /// A response header. It is present when a list continues, and holds the next [`PageQuery::after`].
 pub const NEXT_PAGE_HEADER: &str = "pipevol-next-after";
 
+#[derive(Clone, Debug)]
+pub struct Page<T> {
+    pub items: Vec<T>,
+    /// The [`PageQuery::after`] of the next page, if there is one.
+    pub next_after: Option<String>,
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct PageQuery {

@@ -8,9 +8,13 @@ use ring::hmac;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::{ApiError, CertificateAuthority, ErrorCode, JoinScope, JoinToken, NodeRole};
+use crate::{
+    ApiError, CertificateAuthority, ErrorCode, JoinScope, JoinToken, NodeRole, PluginCredential,
+    Subject,
+};
 
 const MIN_SECRET_LENGTH: usize = 16;
+const PLUGIN_CLAIMS_PREFIX: &str = "plugin:";
 const JOIN_CLAIMS_PREFIX: &str = "join:";
 
 /// A string that `Debug` does not print.
@@ -30,6 +34,12 @@ impl Secret {
 
     pub fn expose(&self) -> &str {
         &self.0
+    }
+
+    /// The controller node of a plugin's token. Does not verify the token.
+    pub fn find_plugin_node(&self) -> Option<String> {
+        let (claims, _) = self.0.strip_prefix(PLUGIN_CLAIMS_PREFIX)?.rsplit_once(':')?;
+        Some(NodeIdentity::parse(claims)?.name)
     }
 
     /// Compares in constant time.
@@ -60,6 +70,7 @@ pub enum Principal {
     Admin,
     ReadOnly,
     Node(NodeIdentity),
+    NodePlugin(NodeIdentity),
     JoiningNode(JoinScope),
 }
 
@@ -126,6 +137,16 @@ impl ManagerCredentials {
         Secret(format!("{claims}:{}", self.sign_claims(&claims).0))
     }
 
+    pub fn issue_plugin_credential(
+        &self,
+        node: NodeIdentity,
+    ) -> Result<PluginCredential, ApiError> {
+        let claims = format!("{PLUGIN_CLAIMS_PREFIX}{node}");
+        let issued = self.authority.issue_credential(&Subject::NodePlugin(node).into(), None)?;
+        let token = Secret(format!("{claims}:{}", self.sign_claims(&claims).0));
+        Ok(PluginCredential { token, tls_credential: Secret(issued.format_pem()) })
+    }
+
     pub fn issue_join_token(
         &self,
         scope: &JoinScope,
@@ -151,6 +172,9 @@ impl ManagerCredentials {
         let (claims, signature) = token.rsplit_once(':')?;
         if !self.sign_claims(claims).matches(signature) {
             return None;
+        }
+        if let Some(identity) = claims.strip_prefix(PLUGIN_CLAIMS_PREFIX) {
+            return NodeIdentity::parse(identity).map(Principal::NodePlugin);
         }
         let Some(join_claims) = claims.strip_prefix(JOIN_CLAIMS_PREFIX) else {
             return NodeIdentity::parse(claims).map(Principal::Node);

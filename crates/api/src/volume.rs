@@ -28,12 +28,15 @@ pub enum FailureDomain {
 #[serde(deny_unknown_fields)]
 pub struct CreateVolumeRequest {
     pub name: String,
-    /// Rounded up to a multiple of 4 KiB. With `image`, the default is the size of that image.
+    /// Rounded up to a multiple of 4 KiB. With `image` or `snapshot`, the default is the size of that source.
     #[serde(default)]
     pub size_bytes: u64,
     /// The volume starts with the contents of this image, and shares its blocks.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub image: Option<String>,
+    /// The same for a snapshot. Unlike a clone, the volume has the settings of this request.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub snapshot: Option<GroupMember>,
     pub replica_count: Option<u8>,
     /// Writes wait while fewer replicas are healthy. The default is 1.
     pub min_replica_count: Option<u8>,
@@ -112,11 +115,30 @@ pub struct AttachRequest {
     pub migrate: bool,
 }
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct DetachRequest {
+    /// If the volume has another export or none, the request changes nothing.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub export_id: Option<u64>,
+}
+
+/// The detach of an orchestrator. It acknowledges only the loss of unflushed writes, and only once the
+/// export is fenced. After any other loss, the next attach fails until an operator's detach.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct ReleaseRequest {
+    /// If the volume is attached on another node, the request changes nothing.
+    pub node: Option<String>,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Attachment {
     /// The socket path for vhost-user-blk.
     pub uri: String,
     pub controller: String,
+    /// Each export of a volume has another id. A manager of release 0.5.0 omits it.
+    pub export_id: Option<u64>,
     /// For an export with TLS: a new client credential, which is valid until the export is detached.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub tls_credential: Option<crate::IssuedCredential>,
@@ -125,7 +147,7 @@ pub struct Attachment {
     pub tls_subject: Option<crate::Subject>,
 }
 
-/// One snapshot of a group.
+/// A snapshot of a volume.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct GroupMember {
@@ -229,4 +251,22 @@ pub struct SnapshotInfo {
     pub size_bytes: u64,
     /// Present while the snapshot is attached.
     pub uri: Option<String>,
+}
+
+/// Selects from the snapshots of all volumes, which are in the order of their volumes' names, and then of their own.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SnapshotQuery {
+    pub volume: Option<String>,
+    pub name: Option<String>,
+    /// Lists the snapshots after this `VOLUME@SNAPSHOT`.
+    pub after: Option<String>,
+    pub limit: Option<usize>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct VolumeSnapshot {
+    pub volume: String,
+    #[serde(flatten)]
+    pub snapshot: SnapshotInfo,
 }

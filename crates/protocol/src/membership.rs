@@ -65,6 +65,10 @@ pub struct Membership {
     /// So does each export that follows one of those without a detach.
     #[serde(default)]
     pub min_export: ExportId,
+    /// Only unflushed writes are the cause of `min_export`, so an orchestrator's detach may end that failure.
+    /// Otherwise the cause is another or unknown.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_only_unflushed_loss: bool,
     /// For each shard, the block at which the scrub continues.
     #[serde(default)]
     pub scrub_cursors: Vec<BlockIndex>,
@@ -140,6 +144,11 @@ impl UnreachedMember {
 }
 
 impl Membership {
+    /// Fails the exports below `min_export` until an operator's detach.
+    pub fn fail_exports(&mut self, min_export: ExportId) {
+        (self.min_export, self.has_only_unflushed_loss) = (self.min_export.max(min_export), false);
+    }
+
     pub fn find_unreached_member(&self, disk: DiskId) -> Option<&UnreachedMember> {
         self.unreached_members.iter().find(|member| member.disk == disk)
     }
@@ -254,7 +263,8 @@ impl CommitRequest {
     /// belongs to a takeover, retires a member, or decides which export may write. An eviction never waits for an assignment.
     pub fn needs_current_spec(&self, current: &Membership) -> bool {
         let get_exports = |membership: &Membership| {
-            (membership.writer.map(|writer| writer.export), membership.min_export)
+            let loss = (membership.min_export, membership.has_only_unflushed_loss);
+            (membership.writer.map(|writer| writer.export), loss)
         };
         let is_retirement = self.membership.healthy_set.len() < current.healthy_set.len()
             && self.membership.eviction_count == current.eviction_count;

@@ -75,6 +75,8 @@ pub enum VolumeAction {
     CommitMigration,
     AbortMigration,
     Detach,
+    DetachExport { export_id: u64 },
+    Release(pipevol_api::ReleaseRequest),
     Salvage,
     AcceptLoss(AcceptLossRequest),
     Delete,
@@ -246,6 +248,14 @@ impl Manager {
         match operation {
             Operation::CreateVolume { request, .. } => {
                 images::require_unfailed_clone(&self.cluster, request)?;
+                if let Some(source) = &request.snapshot {
+                    volumes::require_unfailed_clone(
+                        &self.cluster,
+                        &source.volume,
+                        &source.snapshot,
+                        &request.name,
+                    )?;
+                }
                 volumes::get_creation_outcome(&self.cluster, now, &request.name)
             }
             Operation::Volume { volume, action } => {

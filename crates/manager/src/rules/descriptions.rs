@@ -4,9 +4,11 @@ use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::time::Instant;
 
+pub use pipevol_api::Page;
 use pipevol_api::{
-    ApiError, ClusterStatus, MAX_PAGE_LENGTH, NodeInfo, NodeReplicaStatistics, NodeRole, NodeState,
-    PageQuery, ReplicaInfo, VolumeInfo, VolumeStatistics,
+    ApiError, AttachedVolume, ClusterStatus, MAX_PAGE_LENGTH, NodeAttachments, NodeInfo,
+    NodeReplicaStatistics, NodeRole, NodeState, PageQuery, ReplicaInfo, SnapshotQuery, VolumeInfo,
+    VolumeSnapshot, VolumeStatistics,
 };
 use pipevol_protocol::{View, VolumeState};
 
@@ -16,13 +18,6 @@ use super::nodes::{self, Node};
 use super::records::{NodeMode, VolumeRecord};
 use super::volumes::{self, Volume};
 use super::{images, stages};
-
-#[derive(Clone, Debug)]
-pub struct Page<T> {
-    pub items: Vec<T>,
-    /// The [`PageQuery::after`] of the next page, if there is one.
-    pub next_after: Option<String>,
-}
 
 pub(super) fn build_page<V, T>(
     map: &BTreeMap<String, V>,
@@ -57,6 +52,48 @@ fn list_matching_volumes(
     build_page(cluster.volumes.get_ids_by_name(), query, |id| {
         let volume = &cluster.volumes[id];
         is_listed(&volume.record).then(|| describe_volume(cluster, volume))
+    })
+}
+
+pub fn list_snapshots(cluster: &Cluster, query: &SnapshotQuery) -> Page<VolumeSnapshot> {
+    let limit = query.limit.unwrap_or(MAX_PAGE_LENGTH).clamp(1, MAX_PAGE_LENGTH);
+    let after = query.after.as_deref().unwrap_or_default();
+    let after = after.split_once('@').unwrap_or((after, ""));
+    let volumes = cluster
+        .volumes
+        .get_ids_by_name()
+        .range::<str, _>((Bound::Included(after.0), Bound::Unbounded));
+    let volumes =
+        volumes.filter(|(name, _)| query.volume.as_ref().is_none_or(|other| other == *name));
+    let mut snapshots = volumes.flat_map(|(volume, id)| {
+        let record = &cluster.volumes[id].record;
+        let mut snapshots = Vec::from_iter(record.iter_ready_snapshots().filter(|snapshot| {
+            (volume.as_str(), snapshot.name.as_str()) > after
+                && query.name.as_ref().is_none_or(|name| *name == snapshot.name)
+        }));
+        snapshots.sort_by_key(|snapshot| &snapshot.name);
+        snapshots.into_iter().map(|snapshot| VolumeSnapshot {
+            volume: volume.clone(),
+            snapshot: record.describe_snapshot(snapshot),
+        })
+    });
+    let items = Vec::from_iter(snapshots.by_ref().take(limit));
+    let last = snapshots.next().and(items.last());
+    Page { next_after: last.map(|last| format!("{}@{}", last.volume, last.snapshot.name)), items }
+}
+
+pub fn list_node_attachments(cluster: &Cluster, name: &str) -> Result<NodeAttachments, ApiError> {
+    let ids = cluster.volumes.list_attached_volumes(cluster.nodes.find_node(name)?);
+    let volumes = ids.iter().filter_map(|id| {
+        let volume = &cluster.volumes[id];
+        let export_id = volume.record.find_export(View::Head)?.spec.id.0;
+        let VolumeInfo { name, uri, size_bytes, state, reason, .. } =
+            describe_volume(cluster, volume);
+        Some(AttachedVolume { name, uri: uri?, export_id, size_bytes, state, reason })
+    });
+    Ok(NodeAttachments {
+        cluster_id: cluster.term.get_options().cluster_id,
+        volumes: volumes.collect(),
     })
 }
 

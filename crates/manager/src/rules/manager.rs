@@ -6,9 +6,10 @@ use std::time::{Duration, Instant};
 
 use pipevol_api::{
     ApiError, Assignments, AssignmentsVersion, ClusterStatus, DiffPage, DiffQuery, DrainProgress,
-    Event, EventKind, EventQuery, Heartbeat, ImageInfo, JoinRequest, JoinScope, NodeIdentity,
-    NodeInfo, PageQuery, RecoveryPlan, Registration, ReplicaDeletion, SlowResource, SnapshotInfo,
-    StageInfo, StopCheck, StopQuery, VolumeInfo, VolumeStatistics,
+    Event, EventKind, EventQuery, Heartbeat, ImageInfo, JoinRequest, JoinScope, NodeAttachments,
+    NodeIdentity, NodeInfo, PageQuery, RecoveryPlan, Registration, ReplicaDeletion, SlowResource,
+    SnapshotInfo, SnapshotQuery, StageInfo, StopCheck, StopQuery, VolumeInfo, VolumeSnapshot,
+    VolumeStatistics,
 };
 use pipevol_protocol::{CommitOutcome, CommitRequest, VerifyReport};
 
@@ -211,6 +212,24 @@ impl Manager {
     /// The internal volumes, which [`Self::list_volumes`] omits.
     pub fn list_base_volumes(&self, query: &PageQuery) -> Page<VolumeInfo> {
         descriptions::list_base_volumes(&self.cluster, query)
+    }
+
+    pub fn list_snapshots(&self, query: &SnapshotQuery) -> Page<VolumeSnapshot> {
+        descriptions::list_snapshots(&self.cluster, query)
+    }
+
+    pub fn list_node_attachments(&self, name: &str) -> Result<NodeAttachments, ApiError> {
+        descriptions::list_node_attachments(&self.cluster, name)
+    }
+
+    /// The identity of the controller node `name`, for the credential of its plugin.
+    pub fn get_controller_identity(&self, name: &str) -> Result<NodeIdentity, ApiError> {
+        let record = &self.cluster.nodes.find_node(name)?.record;
+        if record.role != pipevol_api::NodeRole::Controller {
+            let message = format!("node {name} is not a controller node; see `pipevol node list`");
+            return Err(pipevol_api::ErrorCode::InvalidArgument.with_message(message));
+        }
+        Ok(NodeIdentity { role: record.role, name: name.into(), serial: record.serial })
     }
 
     pub fn get_image(&self, name: &str) -> Result<ImageInfo, ApiError> {

@@ -279,9 +279,12 @@ pub(super) struct VolumeRecord {
     /// The latest live migration, also after its end.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub migration: Option<MigrationRecord>,
-    /// [`Self::get_first_export`], while the head has no export because a recovery has removed it.
+    /// [`Self::get_first_export`], while the head has no export because a recovery or an orchestrator has removed it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub removed_export: Option<ExportId>,
+    /// An orchestrator has removed the head's last export, so no client remains once that is fenced.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_released: bool,
     /// Oldest first, including those that an intent is creating or deleting. Stored in a
     /// [`SnapshotListRecord`].
     #[serde(skip)]

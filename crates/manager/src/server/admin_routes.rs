@@ -11,9 +11,9 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::Server;
-use super::credential_routes::create_join_token;
+use super::credential_routes::{create_join_token, create_plugin_credential};
 use super::openapi::DocumentedRouter;
-use super::request::{ErrorResponse, Input, NoInput, Operator, PathNames, Reply};
+use super::request::{ErrorResponse, Input, NoInput, NodeReader, Operator, PathNames, Reply};
 use crate::leader_record::{FORMAT_VERSION, LEADER_KEY, get_format_version};
 use crate::rules::{
     Command, DiskAction, ImageAction, Manager, NodeAction, Operation, Outcome, Page,
@@ -95,8 +95,19 @@ fn add_volume_routes(router: &mut DocumentedRouter) {
         &route("POST", "/migration/abort"),
         |names, _| names.with_volume_action(VolumeAction::AbortMigration),
     );
-    router.add_command::<NoInput, ()>("detachVolume", &route("POST", "/detach"), |names, _| {
-        names.with_volume_action(VolumeAction::Detach)
+    router.add_command::<_, ()>(
+        "detachVolume",
+        &route("POST", "/detach"),
+        |names, DetachRequest { export_id }| {
+            names.with_volume_action(
+                export_id.map_or(VolumeAction::Detach, |export_id| VolumeAction::DetachExport {
+                    export_id,
+                }),
+            )
+        },
+    );
+    router.add_command::<_, ()>("releaseVolume", &route("POST", "/release"), |names, request| {
+        names.with_volume_action(VolumeAction::Release(request))
     });
     router.add_command::<NoInput, VolumeInfo>(
         "salvageVolume",
@@ -119,6 +130,9 @@ fn add_snapshot_routes(router: &mut DocumentedRouter) {
             read.rules.poll_snapshot_list(read.now, &read.names.volume, read.query_id)
         },
     );
+    router.add_list("listAllSnapshots", "GET /v1/snapshots", |read| {
+        read.rules.list_snapshots(read.input)
+    });
     router.add_command::<NameRequest, SnapshotInfo>(
         "createSnapshot",
         "POST /v1/volumes/{volume}/snapshots",
@@ -211,6 +225,16 @@ fn add_node_routes(router: &mut DocumentedRouter) {
     router.add_read("getNode", &route("GET", ""), |read: Read<NoInput>| {
         read.rules.get_node(&read.names.node)
     });
+    router.add_route::<NoInput, NodeAttachments, _>(
+        "listNodeAttachments",
+        &route("GET", "/attachments"),
+        list_node_attachments,
+    );
+    router.add_route::<NoInput, PluginCredential, _>(
+        "createPluginCredential",
+        &route("POST", "/plugin-credentials"),
+        create_plugin_credential,
+    );
     router.add_read("getDrainProgress", &route("GET", "/drain"), |read: Read<NoInput>| {
         read.rules.get_drain_progress(&read.names.node)
     });
@@ -304,8 +328,9 @@ impl DocumentedRouter {
         self.add_route::<I, O, _>(operation_id, route, handler);
     }
 
-    fn add_list<T>(&mut self, operation_id: &str, route: &str, list: fn(Read<PageQuery>) -> Page<T>)
+    fn add_list<Q, T>(&mut self, operation_id: &str, route: &str, list: fn(Read<Q>) -> Page<T>)
     where
+        Q: DeserializeOwned + JsonSchema + Send + Sync + 'static,
         T: Serialize + JsonSchema + Send + 'static,
     {
         let handler = move |operator, Input(query)| async move {
@@ -313,7 +338,7 @@ impl DocumentedRouter {
             let header = page.next_after.map(|name| [(NEXT_PAGE_HEADER, name)]);
             Ok::<_, ErrorResponse>((header, Json(page.items)))
         };
-        self.add_route::<PageQuery, Vec<T>, _>(operation_id, route, handler);
+        self.add_route::<Q, Vec<T>, _>(operation_id, route, handler);
     }
 
     /// `O` is the content of the operation's [`Outcome`].
@@ -372,6 +397,13 @@ async fn get_status(operator: Operator, _: Input<NoInput>) -> Reply<ClusterStatu
     let Json(status) = operator.poll_rules(|rules, _| Ok(rules.get_status())).await?;
     let metadata_warning = operator.server.store.find_warning().await;
     Ok(Json(ClusterStatus { metadata_warning, ..status }))
+}
+
+async fn list_node_attachments(
+    NodeReader { term, node }: NodeReader,
+    _: Input<NoInput>,
+) -> Reply<NodeAttachments> {
+    Ok(Json(term.call_rules(|rules, _| rules.list_node_attachments(&node)).await?))
 }
 
 async fn create_backup(operator: Operator, _: Input<NoInput>) -> Reply<MetadataBackup> {

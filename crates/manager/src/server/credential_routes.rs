@@ -1,14 +1,15 @@
-//! The routes that issue join tokens and node certificates.
+//! The routes that issue join tokens, node certificates and the credentials of plugins.
 
 use std::time::Duration;
 
 use axum::Json;
 use pipevol_api::{
     ApiError, Claims, ErrorCode, JoinReply, JoinRequest, JoinScope, JoinToken, JoinTokenRequest,
-    ManagerConfig, NodeIdentity, NodeRole, Renewal, Subject, get_unix_time_ms, validate_name,
+    ManagerConfig, NodeIdentity, NodeRole, PluginCredential, Renewal, Subject, get_unix_time_ms,
+    validate_name,
 };
 
-use super::request::{Input, JoinCall, NodeCall, Operator, Reply};
+use super::request::{Input, JoinCall, NoInput, NodeCall, Operator, Reply};
 
 const DEFAULT_TOKEN_LIFETIME_MS: u64 = 15 * 60_000;
 const MAX_TOKEN_LIFETIME_MS: u64 = 24 * 3_600_000;
@@ -36,6 +37,23 @@ pub async fn create_join_token(
     });
     audited.await?;
     Ok(Json(server.config.credentials.issue_join_token(&scope, get_unix_time_ms() + lifetime_ms)?))
+}
+
+pub async fn create_plugin_credential(
+    Operator { server, actor, names, .. }: Operator,
+    _: Input<NoInput>,
+) -> Reply<PluginCredential> {
+    let term = server.get_term()?;
+    let identity = term.call_rules(|rules, now| {
+        let identity = rules.get_controller_identity(&names.node)?;
+        rules.record_audit_event(
+            now,
+            actor,
+            format!("node {}: create-plugin-credential", names.node),
+        );
+        Ok(identity)
+    });
+    Ok(Json(server.config.credentials.issue_plugin_credential(identity.await?)?))
 }
 
 pub async fn join_node(

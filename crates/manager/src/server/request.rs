@@ -1,5 +1,5 @@
 //! Authentication, authorization and decoding of requests. A handler can reach the rules only
-//! through [`Operator`], [`NodeSender`], [`NodeCall`] or [`JoinCall`], which check the credential before any body
+//! through [`Operator`], [`NodeReader`], [`NodeSender`], [`NodeCall`] or [`JoinCall`], which check the credential before any body
 //! is read.
 
 use std::sync::Arc;
@@ -114,6 +114,11 @@ impl FromRequestParts<Arc<Server>> for Operator {
             Principal::ReadOnly => {
                 return Err(create_denial("the read-only credential allows only GET requests"));
             }
+            Principal::NodePlugin(_) => {
+                return Err(create_denial(
+                    "a plugin's credential can only list the attachments of its node",
+                ));
+            }
             Principal::Node(_) | Principal::JoiningNode(_) => {
                 return Err(create_denial("a node's credential cannot administer the cluster"));
             }
@@ -132,6 +137,32 @@ impl FromRequestParts<Arc<Server>> for Operator {
         let Path(names) =
             Path::from_request_parts(parts, server).await.map_err(create_invalid_error)?;
         Ok(Self { server: server.clone(), actor, request_id: request_id.transpose()?, names })
+    }
+}
+
+/// A request about the node in its path, from an operator or from that node's plugin.
+pub struct NodeReader {
+    pub term: Arc<Term>,
+    pub node: String,
+}
+
+impl FromRequestParts<Arc<Server>> for NodeReader {
+    type Rejection = ErrorResponse;
+
+    async fn from_request_parts(
+        parts: &mut Parts,
+        server: &Arc<Server>,
+    ) -> Result<Self, ErrorResponse> {
+        let (principal, _) = authenticate_request(parts, server)?;
+        let Path(PathNames { node, .. }) =
+            Path::from_request_parts(parts, server).await.map_err(create_invalid_error)?;
+        match principal {
+            Principal::NodePlugin(identity) if identity.name == node => {
+                server.get_term()?.call_rules(|rules, _| rules.check_credential(&identity)).await?
+            }
+            _ => drop(Operator::from_request_parts(parts, server).await?),
+        }
+        Ok(Self { term: server.get_term()?, node })
     }
 }
 
@@ -254,6 +285,7 @@ fn select_principal(transport: &Transport, bearer: Option<Principal>) -> Option<
     let Transport::Tls(claims) = transport else { return bearer };
     match (claims.as_ref().map(|claims| &claims.subject), &bearer) {
         (Some(Subject::Node(identity)), _) => Some(Principal::Node(identity.clone())),
+        (Some(Subject::NodePlugin(identity)), _) => Some(Principal::NodePlugin(identity.clone())),
         (Some(Subject::Operator), Some(Principal::Admin | Principal::ReadOnly))
         | (None, Some(Principal::JoiningNode(_))) => bearer,
         _ => None,

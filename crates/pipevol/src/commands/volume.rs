@@ -338,6 +338,7 @@ async fn create_volume(
         name: name.clone(),
         size_bytes: arguments.size.unwrap_or(0),
         image: arguments.image,
+        snapshot: None,
         replica_count: Some(arguments.replicas),
         min_replica_count: arguments.min_replicas,
         shard_count: arguments.shards,

@@ -9,8 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use pipevol_protocol::{
-    CatalogChange, Checksum, Continuity, DiskId, Fence, Intent, IntentAction, MAX_HISTORY_LENGTH,
-    Membership, Position, ShardIndex, UnreachedMember, VolumeEventKind,
+    CatalogChange, Checksum, Continuity, DiskId, FeatureLevel, Fence, Intent, IntentAction,
+    MAX_HISTORY_LENGTH, Membership, Position, ShardIndex, UnreachedMember, VolumeEventKind,
 };
 
 use super::attempt::{ReplicaTracker, Stage};
@@ -283,7 +283,7 @@ impl Takeover {
         };
         let build_salvage_request = || SalvageRequest {
             candidates: &spec.salvage_candidates,
-            min_export: (context.may_have_salvaged_client() && !context.has_failed_export())
+            min_export: (context.may_have_salvaged_client() && !context.needs_operator_detach())
                 .then(|| context.get_failing_min_export()),
             unfinished_snapshot: spec.intent.filter(creates_snapshot).map(|intent| intent.id),
         };
@@ -353,7 +353,7 @@ impl Takeover {
         self.salvage_count = (step != SalvageStep::Abort).then_some(salvage_count);
         match step {
             SalvageStep::FailExports(min_export) => {
-                context.committer.propose(now, |membership| membership.min_export = min_export)
+                context.committer.propose(now, |membership| membership.fail_exports(min_export))
             }
             SalvageStep::CancelSnapshot(id) => {
                 tracing::debug!("salvage cancels an unfinished snapshot");
@@ -515,6 +515,9 @@ impl Takeover {
         self.fails_exports =
             (self.has_lost_writes || may_have_lost_writes) && self.salvage_count.is_none();
         let min_export = self.fails_exports.then(|| context.get_failing_min_export());
+        let has_only_unflushed_loss = context.spec.feature_level >= FeatureLevel::V6
+            && context.spec.get_export_range().is_some()
+            && !context.needs_operator_detach();
         context.committer.propose(now, |membership| {
             membership.watermarks = watermarks;
             if judges_writer {
@@ -522,7 +525,10 @@ impl Takeover {
             }
             membership.awaited_replicas.clear();
             membership.salvage_count = membership.salvage_count.max(salvage_count);
-            membership.min_export = membership.min_export.max(min_export.unwrap_or_default());
+            if let Some(min_export) = min_export {
+                membership.fail_exports(min_export);
+                membership.has_only_unflushed_loss = has_only_unflushed_loss;
+            }
             if let Some(intent) =
                 recorded_intent.filter(|intent| *intent > membership.completed_intent)
             {

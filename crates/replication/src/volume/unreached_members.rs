@@ -83,8 +83,7 @@ impl VolumeController {
                     membership
                         .unreached_members
                         .push(UnreachedMember { lost_write_count, ..member });
-                    membership.min_export =
-                        membership.min_export.max(min_export.unwrap_or_default());
+                    min_export.into_iter().for_each(|export| membership.fail_exports(export));
                 }
             });
         }

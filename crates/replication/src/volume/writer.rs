@@ -72,6 +72,11 @@ impl VolumeContext {
         self.spec.get_export_range().is_some_and(|exports| *exports.start() < min_export)
     }
 
+    /// Whether they do so until an operator's detach, which an orchestrator's cannot replace.
+    pub fn needs_operator_detach(&self) -> bool {
+        self.has_failed_export() && !self.committer.membership.has_only_unflushed_loss
+    }
+
     /// The `min_export` that fails every export of the head so far.
     pub fn get_failing_min_export(&self) -> ExportId {
         self.spec.get_export_range().map(|exports| exports.end().successor()).unwrap_or_default()

@@ -33,6 +33,7 @@ mod planned_stops;
 mod read_load;
 mod rebuild;
 mod rebuild_progress;
+mod released_exports;
 mod removed_nodes;
 mod repair_owner;
 mod replication;

@@ -122,30 +122,15 @@ pub fn create_volume_from_image(
     let source = select_source(cluster, find_image_base(cluster, image)?)
         .expect("an image has a base volume");
     recovery::require_recovered(cluster, now, source.record.id, false)?;
-    let VolumeRecord { size_bytes, shard_count, .. } = source.record;
-    if (1..size_bytes).contains(&request.size_bytes) {
-        return Err(ErrorCode::InvalidArgument.with_message(format!(
-            "the size in bytes must be at least {size_bytes}, that of image {image}, not {}",
-            request.size_bytes
-        )));
-    }
-    if let Some(requested) = request.shard_count.filter(|count| *count != shard_count) {
-        return Err(ErrorCode::InvalidArgument.with_message(format!(
-            "the shard count must be {shard_count}, that of image {image}, not {requested}"
-        )));
-    }
-    let request =
-        CreateVolumeRequest { size_bytes: request.size_bytes.max(size_bytes), ..request.clone() };
-    let record = volumes::build_volume_record(cluster, now, id, &request)?;
-    let record = VolumeRecord { shard_count, ..record };
-    // Repair adds the copies that the disks of the base volume do not provide.
-    let mut peers = Vec::new();
-    for disk in source.record.membership.healthy_set.iter().copied() {
-        if !cluster.placement.shares_domain(record.failure_domain, &peers, disk) {
-            peers.push(disk);
-        }
-    }
-    placement::choose_disks(cluster, &record, &peers, record.replica_count)?;
+    let (source_name, size_bytes) = (format!("image {image}"), source.record.size_bytes);
+    let record = volumes::build_requested_clone(
+        cluster,
+        now,
+        id,
+        request,
+        &source.record,
+        (&source_name, size_bytes),
+    )?;
     volumes::start_base_clone(cluster, now, source.record.id, record)
 }
 

@@ -28,7 +28,7 @@ impl Assessment<'_> {
             record.removed_export = Some(ExportId(record.allocate_id()));
         }
         if let Some(export) = get_last_export(record) {
-            record.membership.min_export = record.membership.min_export.max(export.successor());
+            record.membership.fail_exports(export.successor());
         }
     }
 

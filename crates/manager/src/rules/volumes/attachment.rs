@@ -9,8 +9,11 @@ use pipevol_api::{
 use pipevol_protocol::{ExportId, View, VolumeId};
 
 use super::controller_placement::{choose_attach_node, move_controller};
-use super::enforcement::{require_available, require_export_node, track_closing_export};
+use super::enforcement::{
+    require_available, require_closed_exports, require_export_node, track_closing_export,
+};
 use super::migration::start_migration;
+use super::release::forget_fenced_client;
 use super::volume::Volume;
 use super::{notify_controller, reconfigure_volume, update_volume};
 use crate::rules::cluster::Cluster;
@@ -56,6 +59,7 @@ impl VolumeRecord {
     fn replace_export(&mut self, spec: ExportSpec) {
         let spec = ExportSpec { id: ExportId(self.allocate_id()), ..spec };
         let removed_export = self.removed_export.take_if(|_| spec.view == View::Head);
+        self.is_released &= spec.view != View::Head;
         let replaced_export =
             self.find_export(spec.view).map(ExportRecord::get_first_id).or(removed_export);
         self.exports.retain(|export| export.spec.view != spec.view);
@@ -110,6 +114,10 @@ pub(super) fn attach_view(
                     .with_message("the export of a snapshot cannot migrate"))
             }
         };
+    }
+    if view == View::Head && cluster.volumes[&id].record.is_released {
+        require_closed_exports(cluster, now, &cluster.volumes[&id], None)?;
+        forget_fenced_client(cluster, now, id);
     }
     let record = &cluster.volumes[&id].record;
     if view == View::Head && record.is_reverting() {
@@ -223,6 +231,7 @@ pub(super) fn get_attach_outcome(
         Some(ExportState::Listening { uri }) if is_serving => Ok(Outcome::Attachment(Attachment {
             uri: uri.clone(),
             controller: controller.clone(),
+            export_id: Some(export.spec.id.0),
             tls_credential: None,
             tls_subject: export.spec.requires_tls.then_some(Subject::ExportClient {
                 volume: volume.record.id,
@@ -239,19 +248,33 @@ pub(super) fn detach_view(cluster: &mut Cluster, id: VolumeId, view: View) {
     let record = &cluster.volumes[&id].record;
     if record.find_export(view).is_some() || (view == View::Head && record.removed_export.is_some())
     {
-        track_closing_export(cluster, id);
-        update_volume(cluster, id, |record| {
-            record.removed_export.take_if(|_| view == View::Head);
-            record.exports.retain(|export| export.spec.view != view)
+        remove_view(cluster, id, view, |record| {
+            if view == View::Head {
+                (record.removed_export, record.is_released) = (None, false);
+            }
         });
-        let record = &cluster.volumes[&id].record;
-        if record.exports.is_empty() && record.export_node.is_some() {
-            let now = cluster.term.get_sweep_time();
-            reconfigure_volume(cluster, now, id, |record| record.export_node = None);
-        }
-        notify_controller(cluster, id);
-        cluster.repair.queue_repair(&cluster.volumes, id);
     }
+}
+
+/// `update` changes the record first, and decides what remains known of the export's client.
+pub(super) fn remove_view(
+    cluster: &mut Cluster,
+    id: VolumeId,
+    view: View,
+    update: impl FnOnce(&mut VolumeRecord),
+) {
+    track_closing_export(cluster, id);
+    update_volume(cluster, id, |record| {
+        update(record);
+        record.exports.retain(|export| export.spec.view != view)
+    });
+    let record = &cluster.volumes[&id].record;
+    if record.exports.is_empty() && record.export_node.is_some() {
+        let now = cluster.term.get_sweep_time();
+        reconfigure_volume(cluster, now, id, |record| record.export_node = None);
+    }
+    notify_controller(cluster, id);
+    cluster.repair.queue_repair(&cluster.volumes, id);
 }
 
 /// Stores new URIs, and undoes each attach whose export failed before it ever listened. An export that

@@ -2,18 +2,19 @@
 
 use std::time::Instant;
 
-use pipevol_api::{ApiError, DEFAULT_IO_TIMEOUT_MS};
+use pipevol_api::{ApiError, CreateVolumeRequest, DEFAULT_IO_TIMEOUT_MS, ErrorCode, GroupMember};
 use pipevol_protocol::{BaseId, DiskId, FeatureLevel, IntentAction, SnapshotId, VolumeId};
 
-use super::commands::{get_creation_order, validate_new_volume};
+use super::commands::{build_volume_record, get_creation_order, validate_new_volume};
 use super::enforcement::require_available;
 use super::snapshots::{queue_intent, require_intent_capacity};
 use super::{add_volume, notify_controller, reconfigure_volume, update_volume};
 use crate::rules::cluster::Cluster;
 use crate::rules::images::{self, BaseContents};
 use crate::rules::records::VolumeRecord;
+use crate::rules::{placement, recovery};
 
-/// Clones a snapshot with the settings of its volume. Its first clone also creates its base.
+/// Clones a snapshot with the settings of its volume.
 pub(super) fn start_clone(
     cluster: &mut Cluster,
     now: Instant,
@@ -23,19 +24,92 @@ pub(super) fn start_clone(
     name: &str,
 ) -> Result<(), ApiError> {
     let source = &cluster.volumes[&source_id].record;
-    let snapshot = source.find_ready_snapshot(snapshot_name)?;
+    let size_bytes = source.get_snapshot_size(source.find_ready_snapshot(snapshot_name)?);
     validate_new_volume(cluster, now, id, name)?;
     require_available(cluster, now, &cluster.volumes[&source_id])?;
-    let (snapshot_id, identity) = (snapshot.id, source.get_snapshot_identity(snapshot));
-    let size_bytes = source.get_snapshot_size(snapshot);
-    let mut record = VolumeRecord {
+    let record = VolumeRecord {
         name: name.into(),
         min_replica_count: source.min_replica_count,
         io_timeout_ms: source.io_timeout_ms,
         limits: source.limits,
-        base: images::find_snapshot_base(cluster, identity),
         ..build_clone_record(cluster, source, id, size_bytes)?
     };
+    clone_snapshot(cluster, now, source_id, snapshot_name, record)
+}
+
+/// Clones a snapshot with the settings of `request`.
+pub(super) fn create_volume_from_snapshot(
+    cluster: &mut Cluster,
+    now: Instant,
+    id: VolumeId,
+    request: &CreateVolumeRequest,
+    GroupMember { volume, snapshot }: &GroupMember,
+) -> Result<(), ApiError> {
+    let source = cluster.volumes.find_volume(&cluster.recovery, volume)?;
+    recovery::require_recovered(cluster, now, source.record.id, false)?;
+    let size_bytes = source.record.get_snapshot_size(source.record.find_ready_snapshot(snapshot)?);
+    require_available(cluster, now, source)?;
+    let source_name = format!("snapshot {volume}@{snapshot}");
+    let record = build_requested_clone(
+        cluster,
+        now,
+        id,
+        request,
+        &source.record,
+        (&source_name, size_bytes),
+    )?;
+    clone_snapshot(cluster, now, source.record.id, snapshot, record)
+}
+
+/// The record of a volume with the settings of `request`, which starts with `size_bytes` of `source`.
+pub fn build_requested_clone(
+    cluster: &Cluster,
+    now: Instant,
+    id: VolumeId,
+    request: &CreateVolumeRequest,
+    source: &VolumeRecord,
+    (source_name, size_bytes): (&str, u64),
+) -> Result<VolumeRecord, ApiError> {
+    let shard_count = source.shard_count;
+    if (1..size_bytes).contains(&request.size_bytes) {
+        return Err(ErrorCode::InvalidArgument.with_message(format!(
+            "the size in bytes must be at least {size_bytes}, that of {source_name}, not {}",
+            request.size_bytes
+        )));
+    }
+    if let Some(requested) = request.shard_count.filter(|count| *count != shard_count) {
+        return Err(ErrorCode::InvalidArgument.with_message(format!(
+            "the shard count must be {shard_count}, that of {source_name}, not {requested}"
+        )));
+    }
+    let request =
+        CreateVolumeRequest { size_bytes: request.size_bytes.max(size_bytes), ..request.clone() };
+    let record = build_volume_record(cluster, now, id, &request)?;
+    let record = VolumeRecord { shard_count, ..record };
+    // Repair adds the copies that the disks of the source do not provide.
+    let mut peers = Vec::new();
+    for disk in source.membership.healthy_set.iter().copied() {
+        if !cluster.placement.shares_domain(record.failure_domain, &peers, disk) {
+            peers.push(disk);
+        }
+    }
+    placement::choose_disks(cluster, &record, &peers, record.replica_count)?;
+    Ok(record)
+}
+
+/// The first clone of a snapshot also creates its base.
+fn clone_snapshot(
+    cluster: &mut Cluster,
+    now: Instant,
+    source_id: VolumeId,
+    snapshot_name: &str,
+    mut record: VolumeRecord,
+) -> Result<(), ApiError> {
+    let source = &cluster.volumes[&source_id].record;
+    let snapshot = source.find_ready_snapshot(snapshot_name)?;
+    let (snapshot_id, identity) = (snapshot.id, source.get_snapshot_identity(snapshot));
+    let size_bytes = source.get_snapshot_size(snapshot);
+    record.base = images::find_snapshot_base(cluster, identity);
     if let Some(source) = record.base.and_then(|base| images::select_healthy_source(cluster, base))
     {
         return start_base_clone(cluster, now, source, record);
@@ -49,7 +123,7 @@ pub(super) fn start_clone(
             source,
             &record,
         )?;
-        let base_id = images::derive_volume_id(cluster, now, id.0);
+        let base_id = images::derive_volume_id(cluster, now, record.id.0);
         let contents = BaseContents { snapshot: identity, image: None };
         let base = build_base_record(cluster, source, base_id, size_bytes, contents)?;
         record.base = base.base;

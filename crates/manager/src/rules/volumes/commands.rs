@@ -13,10 +13,12 @@ use pipevol_protocol::{
 };
 
 use super::attachment::{attach_view, detach_view, get_attach_outcome};
+use super::clones::create_volume_from_snapshot;
 use super::enforcement::{
     require_available, require_closed_exports, require_enforced, require_stored_size,
 };
 use super::migration::{abort_migration, commit_migration, get_commit_outcome, get_start_outcome};
+use super::release::release_volume;
 use super::retention::accept_loss;
 use super::salvage::salvage_volume;
 use super::{add_volume, notify_controller, reconfigure_volume, remove_volume};
@@ -36,8 +38,18 @@ pub fn create_volume(
     id: VolumeId,
     request: &CreateVolumeRequest,
 ) -> Result<(), ApiError> {
-    if let Some(image) = &request.image {
-        return images::create_volume_from_image(cluster, now, id, request, image);
+    match (&request.image, &request.snapshot) {
+        (Some(_), Some(_)) => {
+            return Err(ErrorCode::InvalidArgument
+                .with_message("`image` and `snapshot` exclude each other"));
+        }
+        (Some(image), None) => {
+            return images::create_volume_from_image(cluster, now, id, request, image);
+        }
+        (None, Some(source)) => {
+            return create_volume_from_snapshot(cluster, now, id, request, source);
+        }
+        (None, None) => {}
     }
     let mut record = build_volume_record(cluster, now, id, request)?;
     let choose_shard_count = |disks: &[DiskId]| {
@@ -168,6 +180,16 @@ pub fn execute_volume_action(
         VolumeAction::CommitMigration => commit_migration(cluster, now, id)?,
         VolumeAction::AbortMigration => abort_migration(cluster, id)?,
         VolumeAction::Detach => detach_view(cluster, id, View::Head),
+        VolumeAction::DetachExport { export_id } => {
+            if volume
+                .record
+                .find_export(View::Head)
+                .is_some_and(|export| export.spec.id.0 == *export_id)
+            {
+                detach_view(cluster, id, View::Head)
+            }
+        }
+        VolumeAction::Release(request) => release_volume(cluster, now, id, request)?,
         VolumeAction::Salvage => salvage_volume(cluster, now, id)?,
         VolumeAction::AcceptLoss(request) => accept_loss(cluster, id, request.block_count)?,
         VolumeAction::Delete => delete_volume(cluster, now, id)?,
@@ -208,6 +230,15 @@ pub fn get_volume_outcome(
         )?,
         VolumeAction::Detach | VolumeAction::AbortMigration => {
             find_updated_volume().map(|_| Outcome::Done)?
+        }
+        VolumeAction::DetachExport { .. } | VolumeAction::Release(_) => {
+            let volume = cluster.volumes.find_volume(&cluster.recovery, name)?;
+            // The node of an export that the request has left alone need not answer.
+            match volume.record.find_export(View::Head) {
+                Some(_) => require_closed_exports(cluster, now, volume, None)?,
+                None => require_enforced(cluster, now, volume)?,
+            }
+            Outcome::Done
         }
         VolumeAction::Salvage => {
             let volume = cluster.volumes.find_volume(&cluster.recovery, name)?;

@@ -7,6 +7,7 @@ use pipevol_protocol::{CommitOutcome, CommitRequest, DiskId, Membership, VolumeI
 
 use super::enforcement::confirm_fenced_exports;
 use super::migration::move_volume_if_due;
+use super::release::forget_fenced_client;
 use super::snapshots::complete_intents;
 use super::{notify_controller, update_volume};
 use crate::rules::cluster::Cluster;
@@ -96,6 +97,7 @@ fn swap_membership(cluster: &mut Cluster, now: Instant, id: VolumeId, membership
     cluster.volumes.store_membership(&cluster.term, &mut cluster.write_queue, id, membership);
     if cluster.volumes[&id].record.membership.get_served_stamp().epoch > served_epoch {
         confirm_fenced_exports(cluster, id);
+        forget_fenced_client(cluster, now, id);
     }
     complete_intents(cluster, now, id, served_epoch);
     if !has_same_members {

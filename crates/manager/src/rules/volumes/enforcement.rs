@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use pipevol_api::{ApiError, ErrorCode};
 use pipevol_protocol::VolumeId;
 
+use super::release::forget_fenced_client;
 use super::states::explain_volume_state;
 use super::volume::Volume;
 use super::{Volumes, notify_controller, update_volume};
@@ -157,6 +158,7 @@ pub fn confirm_closed_exports(cluster: &mut Cluster, name: &str) {
         if node.record.is_removed() || counter.is_some_and(|counter| node.has_applied(counter)) {
             cluster.write_queue.start_group();
             forget_closing_export(cluster, id, name);
+            forget_fenced_client(cluster, cluster.term.get_sweep_time(), id);
         }
     }
 }

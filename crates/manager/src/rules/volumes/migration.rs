@@ -190,7 +190,14 @@ pub(super) fn get_start_outcome(
         let code = if is_up { ErrorCode::Pending } else { ErrorCode::FailedPrecondition };
         return Err(code.with_message(format!("node {controller} has not started the export yet")));
     };
-    Ok(Outcome::Attachment(Attachment { uri, controller, tls_credential: None, tls_subject: None }))
+    let export_id = Some(migration.export.spec.id.0);
+    Ok(Outcome::Attachment(Attachment {
+        uri,
+        controller,
+        export_id,
+        tls_credential: None,
+        tls_subject: None,
+    }))
 }
 
 pub(super) fn commit_migration(

@@ -16,6 +16,7 @@ mod export_ports;
 mod migration;
 mod observation;
 mod outages;
+mod release;
 mod repair_owner;
 mod replacement;
 mod replicas;
@@ -34,13 +35,12 @@ use pipevol_api::{ApiError, ErrorCode};
 use pipevol_protocol::{Membership, VolumeId};
 
 pub use self::clones::{
-    build_base_record, copy_base_volume, end_seed_wait, queue_seed, remove_image_name,
-    start_base_clone, start_snapshot_clone,
+    build_base_record, build_requested_clone, copy_base_volume, end_seed_wait, queue_seed,
+    remove_image_name, start_base_clone, start_snapshot_clone,
 };
 pub use self::commands::{
-    build_volume_record, create_restoring_volume, create_volume, execute_volume_action,
-    get_creation_order, get_creation_outcome, get_volume_outcome, publish_volume,
-    validate_new_volume,
+    create_restoring_volume, create_volume, execute_volume_action, get_creation_order,
+    get_creation_outcome, get_volume_outcome, publish_volume, validate_new_volume,
 };
 pub use self::commits::handle_commit;
 pub use self::controller_placement::relocate_detached_volume;
@@ -63,7 +63,7 @@ pub use self::retention::describe_retained_drain;
 pub use self::salvage::{add_salvage_candidate, start_salvage};
 pub use self::snapshots::{
     add_snapshot, complete_intents, delete_snapshot, execute_snapshot_action, get_snapshot_outcome,
-    publish_snapshot, validate_new_snapshot,
+    publish_snapshot, require_unfailed_clone, validate_new_snapshot,
 };
 pub use self::states::{explain_volume_state, get_replica_state, get_volume_state, has_all_copies};
 pub use self::volume::Volume;

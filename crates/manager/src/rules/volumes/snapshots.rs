@@ -251,25 +251,34 @@ pub fn get_snapshot_outcome(
             record.require_not_lost(name).map(|()| Outcome::Done)
         }
         SnapshotAction::Clone { name: clone_name, .. } => {
-            if !cluster.volumes.volume_ids.contains_key(clone_name) {
-                let record = &volume?.record;
-                record.require_not_lost(name)?;
-                let subject = format!("volume {clone_name}");
-                let describe_base_failure = || {
-                    let identity =
-                        record.get_snapshot_identity(record.find_ready_snapshot(name).ok()?);
-                    let base = images::find_snapshot_base(cluster, identity)?;
-                    images::describe_failed_clone(cluster, base, &subject)
-                };
-                let error = record.describe_failed_clone(&subject).or_else(describe_base_failure);
-                error.map_or(Ok(()), Err)?;
-            }
+            require_unfailed_clone(cluster, volume_name, name, clone_name)?;
             get_creation_outcome(cluster, now, clone_name)
         }
         SnapshotAction::Delete => {
             volume?.record.require_complete(name, DeleteSnapshot).map(|()| Outcome::Done)
         }
     }
+}
+
+/// Explains why the clone of `volume_name@name` is gone, if the source has recorded a cause.
+pub fn require_unfailed_clone(
+    cluster: &Cluster,
+    volume_name: &str,
+    name: &str,
+    clone_name: &str,
+) -> Result<(), ApiError> {
+    if cluster.volumes.volume_ids.contains_key(clone_name) {
+        return Ok(());
+    }
+    let record = &cluster.volumes.find_volume(&cluster.recovery, volume_name)?.record;
+    record.require_not_lost(name)?;
+    let subject = format!("volume {clone_name}");
+    let describe_base_failure = || {
+        let identity = record.get_snapshot_identity(record.find_ready_snapshot(name).ok()?);
+        let base = images::find_snapshot_base(cluster, identity)?;
+        images::describe_failed_clone(cluster, base, &subject)
+    };
+    record.describe_failed_clone(&subject).or_else(describe_base_failure).map_or(Ok(()), Err)
 }
 
 /// Applies the intents that the stored membership completes. After a recovery there can be
