@@ -27,10 +27,8 @@ a probe, and the destination answers only after it has polled the client's socke
 - **The destination must close a link on which a write has timed out.** The client is still connected, so it would otherwise prove a write that has
   already failed, which could then replace a later one. It sends the other requests again on a new link.
 
-A request that is sent again may already have run. It can then replace an overlapping write that was concurrent with it, as after a vhost-user reconnect.
-Preventing that after the loss of the source needs request ids on the replicas. A planned move sends nothing twice: the source answers what it has taken, and
-closes the link in order. The simulator's test of it uses overlapping requests on both exports, under the linearizability checker. Its tests with faults
-use a guest's pattern, which has no overlapping requests in flight, and so migration is not among the faults of the random seeds.
+A planned move sends nothing twice: the source answers what it has taken, and closes the link in order. After a failure, a request that is sent again may
+already have run. That could at first replace an overlapping write, and has [its own entry](repeated-writes.md).
 
 ## A migrated client survives its first host
 
@@ -74,5 +72,3 @@ No run had an error. The degraded run has no control of its own. In the simulato
 ## What remains
 
 - Two real hosts, and KVM.
-- Request ids on the replicas, so that a forwarded write runs only once after a failure of its link.
-- Migration as a fault of the random seeds, which needs those ids or a client without overlapping requests.

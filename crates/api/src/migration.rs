@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use pipevol_protocol::ExportId;
+use pipevol_protocol::{ExportId, WriteGeneration};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +25,8 @@ pub enum MigrationRole {
 pub struct ForwardTarget {
     pub node: String,
     pub address: SocketAddr,
+    #[serde(default)]
+    pub generation: WriteGeneration,
 }
 
 /// Each names the destination's export.
@@ -32,6 +34,8 @@ pub struct ForwardTarget {
 pub enum MigrationReport {
     /// The destination has a client, and the source has none.
     SourceIsUnused(ExportId),
+    /// A client of the source would overwrite a forwarded write of this generation, which must therefore end.
+    LocalWriteWaits(ExportId, WriteGeneration),
     Destination(ExportId, ExportState),
 }
 

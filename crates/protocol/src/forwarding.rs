@@ -13,14 +13,31 @@ const MAX_PAYLOAD_BLOCK_COUNT: u64 = MAX_PAYLOAD_BYTES / BLOCK_SIZE as u64;
 /// They fit in the body of a frame. A block status may describe any prefix of its range.
 const MAX_EXTENT_COUNT: usize = 1 << 16;
 
+/// The manager raises it before a client of the source may overwrite a forwarded write, and for each new migration.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct WriteGeneration(pub u32);
+
+impl WriteGeneration {
+    pub fn successor(self) -> Self {
+        Self(self.0.saturating_add(1))
+    }
+}
+
+/// What the owner needs to know of a write from the destination's client.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ForwardedWrite {
+    /// The one that the destination knew when it sent the first attempt that may have run.
+    pub generation: WriteGeneration,
+    /// An earlier attempt may have run.
+    pub is_repeat: bool,
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub enum ForwardRequest {
     /// The first message. `export` is the destination's.
-    Open {
-        volume: VolumeId,
-        export: ExportId,
-    },
-    Execute(Tag, ForwardedOperation),
+    Open { volume: VolumeId, export: ExportId },
+    /// Only after the first [`ForwardResponse::Probe`]. The last field is ignored unless the operation writes.
+    Execute(Tag, ForwardedOperation, ForwardedWrite),
     /// Answers [`ForwardResponse::Probe`]: the client had not closed its connection after that arrived.
     ClientOpen,
     /// The client has closed its connection, so no probe is answered any more.
@@ -30,8 +47,10 @@ pub enum ForwardRequest {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum ForwardResponse {
     Reply(Tag, Result<ForwardedOutput, OperationError>),
-    /// At most one is unanswered.
+    /// At most one is unanswered. The first one accepts the link.
     Probe,
+    /// The last message: no request without a reply has run on this link, or will.
+    Drained,
 }
 
 /// An [`Operation`] on the head.
@@ -146,7 +165,7 @@ impl Message for ForwardRequest {
     const MAX_BLOCK_COUNT: u64 = MAX_PAYLOAD_BLOCK_COUNT;
 
     fn visit_data(&mut self, mut visitor: impl FnMut(&mut BlockData)) {
-        if let Self::Execute(_, ForwardedOperation::Write { data, .. }) = self {
+        if let Self::Execute(_, ForwardedOperation::Write { data, .. }, _) = self {
             visitor(&mut data.blocks);
         }
     }

@@ -40,6 +40,12 @@ pub struct VolumeSpec {
     /// A client of this export, or of an earlier one, may have migrated to another host. From feature level 6 on.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub migrated_export: Option<ExportId>,
+    /// That of the latest migration. From feature level 6 on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub write_generation: Option<crate::WriteGeneration>,
+    /// Another node forwards writes to this controller. From feature level 6 on.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_migrating: bool,
     /// The exports are on another node, which is down. This controller only repairs the volume, and leaves
     /// the writer and a possible loss for that node to judge.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]

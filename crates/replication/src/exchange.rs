@@ -7,9 +7,9 @@ use std::time::Instant;
 use bytes::Bytes;
 use pipevol_protocol::{
     BlockIndex, BlockRange, Continuity, CopyCounter, DifferenceList, DiskId, EncodedRecordCopy,
-    Epoch, ExportId, Fence, IntentAction, IntentId, Mutation, OperationError, Position,
-    RecordStamp, Refusal, ReplicaStatistics, ShardIndex, Slowness, SnapshotId, View,
-    define_counter,
+    Epoch, ExportId, Fence, ForwardedWrite, IntentAction, IntentId, Mutation, OperationError,
+    Position, RecordStamp, Refusal, ReplicaStatistics, ShardIndex, Slowness, SnapshotId, View,
+    WriteGeneration, define_counter,
 };
 use smallvec::SmallVec;
 
@@ -78,6 +78,7 @@ pub(crate) enum ShardOperation {
         is_durable: bool,
         proof: OpenProof,
         sent_before: Instant,
+        forwarded: Option<ForwardedWrite>,
     },
     Read {
         kind: ReadKind,
@@ -228,6 +229,8 @@ pub(crate) struct ClientPolicy {
     pub min_export: ExportId,
     /// The changes of any other export wait. See [`pipevol_protocol::Membership::writer`].
     pub writer_export: Option<ExportId>,
+    pub write_generation: WriteGeneration,
+    pub is_migrating: bool,
     /// With fewer copies among the members, no write or flush is acknowledged.
     pub min_member_count: usize,
     pub copies: CopyCounter,
@@ -406,6 +409,8 @@ pub(crate) struct ShardStatus {
     pub has_blocked_change: bool,
     /// A trim or a catalog change is behind such a change, whose timeout is then shorter.
     pub has_blocked_trim: bool,
+    /// A write of this node's own client waits for the end of this generation.
+    pub blocking_generation: Option<WriteGeneration>,
     /// A member holds an unacknowledged mutation and has no space to undo it, so that epoch may evict it.
     pub lacks_undo_space: bool,
     /// See [`pipevol_protocol::SpaceShortage::Exhausted`].

@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use pipevol_protocol::{
-    BlockData, ExportId, MAX_PAYLOAD_BYTES, Mutation, Operation, OperationError, OperationResult,
-    Output, ShardIndex, View,
+    BlockData, ExportId, ForwardedWrite, MAX_PAYLOAD_BYTES, Mutation, Operation, OperationError,
+    OperationResult, Output, ShardIndex, View,
 };
 use slotmap::SlotMap;
 use smallvec::SmallVec;
@@ -78,6 +78,7 @@ pub struct RequestRouter<C> {
     /// change whose request for a proof has arrived, and costs that shard a pass over its held changes.
     unsent_proofs: BTreeMap<ShardIndex, OpenProof>,
     input_ended_before: Option<Instant>,
+    forwarded_write: Option<ForwardedWrite>,
     /// It confirms the next flush, because it probably has a sync that can carry the round.
     last_written_shard: ShardIndex,
     /// Until then, every shard confirms each flush. A controller that was restored from a memory image learns
@@ -98,6 +99,7 @@ impl<C> RequestRouter<C> {
             proof_requests: BTreeMap::new(),
             unsent_proofs: BTreeMap::new(),
             input_ended_before: None,
+            forwarded_write: None,
             last_written_shard: ShardIndex(0),
             has_flushed: false,
             next_expiry: None,
@@ -112,6 +114,11 @@ impl<C> RequestRouter<C> {
     /// Applies to later requests.
     pub fn set_io_timeout(&mut self, io_timeout: Duration) {
         self.config.io_timeout = io_timeout;
+    }
+
+    /// Applies to later writes. It is absent for those of this node's own client, unless they repeat a forwarded one.
+    pub fn set_forwarded_write(&mut self, forwarded_write: Option<ForwardedWrite>) {
+        self.forwarded_write = forwarded_write;
     }
 
     /// While this is set, a write waits for [`Self::handle_open_proof`] with a later instant, because
@@ -402,10 +409,11 @@ impl<C> RequestRouter<C> {
     ) {
         self.last_written_shard = shard;
         let (proof, sent_before) = (self.proof, self.requests[key].1.sent_before);
+        let forwarded = self.forwarded_write;
         self.submit_part(
             key,
             shard,
-            ShardOperation::Change { change, is_durable, proof, sent_before },
+            ShardOperation::Change { change, is_durable, proof, sent_before, forwarded },
         );
     }
 

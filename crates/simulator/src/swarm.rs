@@ -59,8 +59,12 @@ impl RunConfig {
             fault_kinds.retain(|kind| kind.affects_one_replica());
             command_kinds.retain(|kind| *kind != CommandKind::SetReplicaCount);
         }
+        let cluster = generate_cluster(random, volume.replica_count.into());
+        if only_node.is_none() && cluster.transport == Transport::UnixSocket {
+            add_migrations(&mut fault_kinds, cluster.seed);
+        }
         Self {
-            cluster: generate_cluster(random, volume.replica_count.into()),
+            cluster,
             volume,
             workload: generate_workload(random),
             faults: FaultConfig {
@@ -73,6 +77,13 @@ impl RunConfig {
             round_count: random.random_range(20..=70),
             max_round_interval: Duration::from_millis(random.choose_value(&[200, 2000, 4000])),
         }
+    }
+}
+
+/// In one eligible run in two, about a quarter of the faults are migrations.
+fn add_migrations(fault_kinds: &mut Vec<FaultKind>, seed: u64) {
+    if Random::seed_from_u64(seed.rotate_left(1)).random() {
+        fault_kinds.extend(std::iter::repeat_n(FaultKind::Migration, 1 + fault_kinds.len() / 3));
     }
 }
 

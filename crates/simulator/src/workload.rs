@@ -9,6 +9,7 @@ use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
 use crate::cluster::{ClientInfo, Cluster};
+use crate::message::NodeId;
 use crate::random::Random;
 
 const BLOCK_BYTES: u64 = BLOCK_SIZE as u64;
@@ -54,6 +55,8 @@ impl Default for WorkloadConfig {
 
 pub struct Workload {
     pub config: WorkloadConfig,
+    /// The clients of every other node stay idle.
+    pub only_node: Option<NodeId>,
     /// The requests that are still to be submitted.
     pub(crate) remaining_count: u64,
     seen_change_count: Option<u64>,
@@ -62,7 +65,7 @@ pub struct Workload {
 
 impl Workload {
     pub(crate) fn new(config: WorkloadConfig, random: Random) -> Self {
-        Self { config, remaining_count: 0, seen_change_count: None, random }
+        Self { config, only_node: None, remaining_count: 0, seen_change_count: None, random }
     }
 
     pub fn add_requests(&mut self, count: u64) {
@@ -83,7 +86,9 @@ impl Workload {
             return;
         }
         while self.remaining_count > 0 {
-            let clients = cluster.iter_clients();
+            let clients = cluster
+                .iter_clients()
+                .filter(|client| self.only_node.is_none_or(|node| node == client.node));
             let ready = clients.filter(|client| client.outstanding_count < self.config.queue_depth);
             let Some(client) = ready.choose(&mut self.random) else { return };
             self.remaining_count -= 1;

@@ -19,6 +19,8 @@ fn build_assignment(version: u64) -> VolumeAssignment {
         head_export: None,
         replaced_export: None,
         migrated_export: None,
+        write_generation: None,
+        is_migrating: false,
         has_local_client: false,
         is_repair_owner: false,
         description: VolumeDescription { version, json: version.to_string(), ..Default::default() },

@@ -164,6 +164,10 @@ impl VolumeDriver {
             return self.awaits_drain.then_some(HandoverObstacle::Draining);
         }
         let controller = self.controller.as_ref();
+        // That write needs an assignment, which a node does not apply while its clients are paused.
+        if controller.and_then(VolumeController::find_blocking_generation).is_some() {
+            return Some(HandoverObstacle::Committing);
+        }
         let progress =
             controller.map_or(SyncProgress::NotServing(None), VolumeController::get_sync_progress);
         // Only a controller that has served can keep a write that a client relies on.
@@ -199,6 +203,11 @@ impl VolumeDriver {
     ) -> Option<MigrationReport> {
         let is_unused = self.migration_source.is_unused(now, clients);
         let export = self.assignment.get_forwarded_export()?;
+        if let Some(generation) =
+            self.controller.as_ref().and_then(VolumeController::find_blocking_generation)
+        {
+            return Some(MigrationReport::LocalWriteWaits(export, generation));
+        }
         // The connections that a handover has taken are still clients.
         (is_unused && self.handover_step.is_none())
             .then_some(MigrationReport::SourceIsUnused(export))

@@ -119,6 +119,8 @@ fn build_spec(
         is_repair_owner: record.export_node.is_some(),
         has_local_client: head_export.is_some_and(|export| export.spec.has_local_client()),
         migrated_export: record.migration.as_ref().map(|migration| migration.source_export),
+        write_generation: record.migration.as_ref().map(|migration| migration.generation),
+        is_migrating: record.find_active_migration().is_some(),
         description: cluster.volumes[&record.id]
             .get_description(cluster.term.get_record_key())
             .clone(),

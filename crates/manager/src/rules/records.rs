@@ -309,6 +309,8 @@ pub(super) struct MigrationRecord {
     /// It becomes the head's export when the volume moves.
     pub export: ExportRecord,
     pub state: MigrationState,
+    #[serde(default)]
+    pub generation: pipevol_protocol::WriteGeneration,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

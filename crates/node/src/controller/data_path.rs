@@ -12,7 +12,7 @@ use pipevol_replication::{ClientId, ShardCommand, ShardReport};
 use pipevol_supervision::HeadClients;
 use pipevol_supervision::pipeline::{
     ClientMemory, ClientSettings, MemoryAccount, MemoryShare, PipelineConfig, SharedCounters,
-    VolumeLimiter,
+    VolumeLimiter, WriteOrder,
 };
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 use tokio::task::JoinSet;
@@ -87,6 +87,7 @@ pub struct DataPath {
     last_client: ClientId,
     settings: ClientSettings,
     client_memory: Arc<MemoryShare>,
+    write_order: WriteOrder,
     copy_pause: CopyPause,
     closed_client_counters: IoCounters,
 }
@@ -114,6 +115,7 @@ impl DataPath {
             last_client: ClientId::default(),
             settings: build_settings(assignment, None),
             client_memory: MemoryShare::new(&context.memory_budget.clients),
+            write_order: WriteOrder::default(),
             copy_pause: CopyPause::default(),
             closed_client_counters: IoCounters::default(),
         };
@@ -177,6 +179,7 @@ impl DataPath {
             shard_count: self.shards.len() as u16,
             counters: counters.clone(),
             memory: ClientMemory::new(MemoryAccount::new(&self.client_memory)),
+            write_order: self.write_order.clone(),
             is_paused: self.is_paused,
         };
         let span = tracing::Span::current();
@@ -265,6 +268,7 @@ impl DataPath {
             shard_count: self.shards.len() as u16,
             counters: SharedCounters::default(),
             memory: ClientMemory::new(MemoryAccount::new(&self.client_memory)),
+            write_order: self.write_order.clone(),
             is_paused: false,
         };
         let mut client = None;

@@ -334,6 +334,7 @@ impl ShardController {
             has_restored_writes: self.has_restored_writes(),
             has_blocked_change: self.has_blocked_change(now, BLOCKED_CHANGE_TIMEOUT),
             has_blocked_trim: self.has_blocked_trim(now),
+            blocking_generation: self.repeat_guard.get_blocking_generation(),
             lacks_undo_space: self.lacks_undo_space(),
             has_exhausted_member: self.has_exhausted_member(),
             lacks_log_space: self.lacks_log_space(),

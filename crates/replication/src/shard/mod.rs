@@ -29,6 +29,7 @@ mod peer;
 mod read_window;
 mod reads;
 mod rebuild;
+mod repeat_guard;
 mod replica_set;
 mod retained_memory;
 mod scan;
@@ -59,6 +60,7 @@ use self::outbox::RequestKind;
 use self::peer::Role;
 use self::reads::{FinishedRead, ReadTable, Reader};
 use self::rebuild::TargetCheck;
+use self::repeat_guard::RepeatGuard;
 use self::replica_set::{Query, QueryKey, QueryOwner, ReplicaSet};
 use self::slow_replicas::{SlowReplicas, record_lags};
 use self::target_lag::TargetThrottle;
@@ -134,6 +136,7 @@ pub struct ShardController {
     record_copy: EncodedRecordCopy,
     queued_changes: ChangeQueue,
     write_fence: WriteFence,
+    repeat_guard: RepeatGuard,
     merges: BTreeMap<BlockIndex, PendingMerge>,
     /// The changes in `merges`, each of which becomes a mutation of one block.
     merging_change_count: usize,
@@ -186,6 +189,7 @@ impl ShardController {
             record_copy: EncodedRecordCopy::default(),
             queued_changes: ChangeQueue::new(limits.frame_block_count),
             write_fence: WriteFence::default(),
+            repeat_guard: RepeatGuard::default(),
             merges: BTreeMap::new(),
             merging_change_count: 0,
             log: MutationLog::default(),
@@ -229,7 +233,7 @@ impl ShardController {
             }
         };
         match operation {
-            ShardOperation::Change { change, is_durable, proof, sent_before } => {
+            ShardOperation::Change { change, is_durable, proof, sent_before, forwarded } => {
                 self.queued_changes.push_back(
                     now,
                     QueuedChange {
@@ -238,6 +242,7 @@ impl ShardController {
                         is_durable,
                         proof,
                         sent_before,
+                        forwarded,
                         release: None,
                     },
                 );

@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use pipevol_protocol::{BlockIndex, BlockRange, Mutation};
+use pipevol_protocol::{BlockIndex, BlockRange, ForwardedWrite, Mutation};
 
 use self::history::{Conflict, ConflictQuery, RecordedWrite, WriteHistory};
 use super::log::get_range;
@@ -32,6 +32,7 @@ pub(super) struct QueuedChange {
     pub is_durable: bool,
     pub proof: OpenProof,
     pub sent_before: Instant,
+    pub forwarded: Option<ForwardedWrite>,
     /// Set when the fence has held the change and released it.
     pub release: Option<Release>,
 }
@@ -45,6 +46,11 @@ pub(super) struct Release {
 impl QueuedChange {
     pub fn overlaps(&self, other: &Self) -> bool {
         overlaps(&self.get_byte_range(), &other.get_byte_range())
+    }
+
+    pub fn get_block_range(&self) -> BlockRange {
+        let bytes = self.get_byte_range();
+        bytes.start / BLOCK_BYTES..bytes.end.div_ceil(BLOCK_BYTES)
     }
 
     fn get_byte_range(&self) -> Range<u64> {

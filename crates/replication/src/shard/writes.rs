@@ -12,6 +12,7 @@ use super::log::{LogEntry, count_data_blocks, get_range};
 use super::outbox::RequestKind;
 use super::peer::{Peer, Role};
 use super::reads::{ReadKey, Reader};
+use super::repeat_guard::RepeatVerdict;
 use super::write_fence::{QueuedChange, Verdict};
 use crate::exchange::{Change, ClientId, ReadKind, ShardOutput, get_zeros};
 use crate::timing::DEAD_TIMEOUT;
@@ -88,6 +89,20 @@ impl ShardController {
             }
             if queued.requester.export != self.replicas.outbox.policy.writer_export {
                 return self.queued_changes.push_front(queued);
+            }
+            match self.repeat_guard.check_write(queued.forwarded, || queued.get_block_range()) {
+                RepeatVerdict::Admit => {}
+                RepeatVerdict::Wait => {
+                    self.queued_changes.push_front(queued);
+                    return self.report_status(now);
+                }
+                RepeatVerdict::Refuse => {
+                    tracing::debug!("repeat of a forwarded write is refused");
+                    self.replicas
+                        .outbox
+                        .send_reply(queued.requester, Err(OperationError::TimedOut));
+                    continue;
+                }
             }
             if is_full
                 && (self.lacks_log_space()

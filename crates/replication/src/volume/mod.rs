@@ -28,7 +28,7 @@ use std::time::{Duration, Instant};
 use pipevol_protocol::{
     CatalogChange, CommitOutcome, CommitRequest, DiskId, EncodedRecordCopy, ExportId, IntentAction,
     IntentId, Membership, OwnerId, RecordCopy, ReplicaDirective, ReplicaSpec, ShardIndex,
-    SnapshotId, VerifyReport, VolumeEvent, VolumeEventKind, VolumeSpec,
+    SnapshotId, VerifyReport, VolumeEvent, VolumeEventKind, VolumeSpec, WriteGeneration,
 };
 pub use queries::VerifyError;
 pub use sync_request::SyncProgress;
@@ -340,6 +340,13 @@ impl VolumeController {
         &self.record_copy
     }
 
+    /// The manager must end it, so that a client of a migration's source can write.
+    pub fn find_blocking_generation(&self) -> Option<WriteGeneration> {
+        let generations =
+            self.context.shard_statuses.iter().map(|status| status.blocking_generation);
+        generations.flatten().max().filter(|generation| *generation >= self.policy.write_generation)
+    }
+
     fn advance(&mut self, now: Instant) {
         self.context.wake_time = None;
         self.configure_shards();
@@ -394,6 +401,8 @@ impl VolumeController {
         let policy = ClientPolicy {
             min_export: bounds.into_iter().flatten().fold(self.policy.min_export, Ord::max),
             writer_export: membership.writer.map(|writer| writer.export),
+            write_generation: spec.write_generation.unwrap_or_default(),
+            is_migrating: spec.is_migrating,
             min_member_count: spec.min_replica_count.into(),
             copies: spec.get_copy_counter(),
             accepted_slow_replicas: (spec.replicas.iter())

@@ -303,6 +303,7 @@ impl Checkers {
             self.operation_times.record_spec(self.now, &volume.spec);
             self.own_writes.record_spec(node, &volume.spec);
             self.observations.record_placement(&volume.spec);
+            self.revocation.record_spec(&volume.spec);
             self.revocation.record_salvage_count(node, volume.spec.id, volume.spec.salvage_count);
         }
         assignments

@@ -17,8 +17,9 @@ use crate::message::NodeId;
 enum ClientLifetime {
     /// It ends with its export, or with a power loss of the controller's host.
     Local { export: ExportId, node: NodeId, boot_count: u64 },
-    /// It follows each forced attach, and ends with a detach.
-    Remote { first_export: ExportId },
+    /// It follows each forced attach and each migration, and ends with a detach. Between migrations, a
+    /// power loss of its host ends it too, which increments `boot_count`.
+    Remote { first_export: ExportId, boot_count: u64 },
 }
 
 struct MutationRecord {
@@ -40,6 +41,9 @@ pub(crate) struct OwnWritesChecker {
     /// For each export of a head: the first export since the last detach, if its client is remote.
     exports: BTreeMap<(NodeId, VolumeId, ExportId), Option<ExportId>>,
     boot_counts: BTreeMap<NodeId, u64>,
+    /// The first export of each client that has migrated to this node, and runs there.
+    migrated_clients: BTreeMap<(NodeId, VolumeId), ExportId>,
+    migrated_boot_counts: BTreeMap<(VolumeId, ExportId), u64>,
     mutations: BTreeMap<VolumeId, BTreeMap<OperationId, MutationRecord>>,
     readers: BTreeMap<OperationId, ClientLifetime>,
     last_operation: OperationId,
@@ -48,14 +52,27 @@ pub(crate) struct OwnWritesChecker {
 impl OwnWritesChecker {
     pub fn record_power_loss(&mut self, node: NodeId) {
         *self.boot_counts.entry(node).or_default() += 1;
+        for ((_, volume), first_export) in
+            self.migrated_clients.extract_if(.., |key, _| key.0 == node)
+        {
+            *self.migrated_boot_counts.entry((volume, first_export)).or_default() += 1;
+        }
     }
 
     pub(super) fn record_spec(&mut self, node: NodeId, spec: &VolumeSpec) {
+        self.migrated_clients.remove(&(node, spec.id));
         if let Some(export) = spec.head_export {
             let first_export = spec.replaced_export.unwrap_or(export);
             // A client that may migrate can outlive its first host.
             let is_remote = !spec.has_local_client || spec.migrated_export >= Some(first_export);
             self.exports.insert((node, spec.id, export), is_remote.then_some(first_export));
+            if is_remote
+                && spec.has_local_client
+                && !spec.is_migrating
+                && spec.migrated_export < Some(export)
+            {
+                self.migrated_clients.insert((node, spec.id), first_export);
+            }
         }
     }
 
@@ -67,7 +84,13 @@ impl OwnWritesChecker {
         }
         let boot_count = self.boot_counts.get(&node).copied().unwrap_or_default();
         let client = match self.exports[&(node, volume, export)] {
-            Some(first_export) => ClientLifetime::Remote { first_export },
+            Some(first_export) => {
+                let boot_count = self.migrated_boot_counts.get(&(volume, first_export));
+                ClientLifetime::Remote {
+                    first_export,
+                    boot_count: boot_count.copied().unwrap_or_default(),
+                }
+            }
             None => ClientLifetime::Local { export, node, boot_count },
         };
         let value = match request {

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use pipevol_protocol::{
     Continuity, DiskId, Epoch, ExportId, Membership, OpenedShard, OperationError, OperationResult,
-    OwnerId, ShardKey, View, VolumeId,
+    OwnerId, ShardKey, View, VolumeId, VolumeSpec,
 };
 
 use super::observations::{LinkKey, Observations, get_complete_position, is_serving};
@@ -29,6 +29,8 @@ pub(super) struct RevocationChecker {
     /// The epochs in which a store of the volume has opened as rolled back.
     rollback_epochs: BTreeSet<(VolumeId, Epoch)>,
     salvages: BTreeMap<VolumeId, AssignedSalvages>,
+    /// For each export to which a migration has moved a volume, the first one of its client. They fail together.
+    first_exports: BTreeMap<(VolumeId, ExportId), ExportId>,
     /// The volumes for which an accepted recovery plan has named a loss, until their next epoch.
     pub lossy_recoveries: BTreeSet<VolumeId>,
 }
@@ -50,8 +52,9 @@ impl RevocationChecker {
     ) -> CheckResult {
         let is_head = invocation.view == View::Head;
         let commits = observations.list_commits(invocation.volume).iter().rev();
-        let revocations =
-            commits.take_while(|(_, commit)| is_head && invocation.export < commit.min_export);
+        let first_export = self.first_exports.get(&(invocation.volume, invocation.export));
+        let export = *first_export.unwrap_or(&invocation.export);
+        let revocations = commits.take_while(|(_, commit)| is_head && export < commit.min_export);
         let problem = match (result, revocations.last()) {
             (Err(OperationError::Revoked), None) => "failed, although its export is not revoked",
             (Ok(_), Some((revoked_at, _))) if *revoked_at < invocation.invoked_at => {
@@ -64,6 +67,14 @@ impl RevocationChecker {
             _ => return Ok(()),
         };
         CheckerKind::Revocation.report_violation(format!("{invocation:?} {problem}"))
+    }
+
+    pub fn record_spec(&mut self, spec: &VolumeSpec) {
+        if let Some((export, first_export)) = spec.head_export.zip(spec.replaced_export)
+            && spec.migrated_export >= Some(first_export)
+        {
+            self.first_exports.insert((spec.id, export), first_export);
+        }
     }
 
     pub fn record_salvage_count(&mut self, node: NodeId, volume: VolumeId, count: u64) {

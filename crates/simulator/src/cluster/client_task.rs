@@ -9,7 +9,7 @@ use pipevol_protocol::{
     ExportId, Operation, OperationError, OperationResult, OwnerId, View, VolumeId,
 };
 use pipevol_replication::ClientId;
-use pipevol_supervision::pipeline::{self, ClientSettings};
+use pipevol_supervision::pipeline::{self, ClientSettings, WriteOrder};
 
 use super::Context;
 use super::client_socket::{ClientSocket, InheritedSocket};
@@ -67,6 +67,7 @@ pub(super) struct ClientTask {
     info: ClientInfo,
     shard_count: u16,
     settings: ClientSettings,
+    write_order: WriteOrder,
     socket: ClientSocket,
     shard_queues_stalled_until: Time,
     /// The requests that have arrived, and that the pipeline has not taken.
@@ -94,12 +95,18 @@ impl InheritedClient {
         context: &mut Context,
         owner: OwnerId,
         assignment: &VolumeAssignment,
+        write_order: WriteOrder,
     ) -> ClientTask {
         tracing::debug!("successor adopts a connection");
         let info = ClientInfo { owner, ..self.info };
         let settings = build_settings(assignment, info.size_bytes);
-        let task =
-            ClientTask::open_connection(context, info, assignment.spec.shard_count, settings);
+        let task = ClientTask::open_connection(
+            context,
+            info,
+            assignment.spec.shard_count,
+            settings,
+            write_order,
+        );
         let endpoint = task.socket.endpoint;
         let invocations = self.operations.values_mut().flat_map(|pending| &mut pending.invocation);
         invocations.for_each(|invocation| invocation.owner = owner);
@@ -117,6 +124,7 @@ impl ClientTask {
         owner: OwnerId,
         assignment: &VolumeAssignment,
         export: &ExportSpec,
+        write_order: WriteOrder,
     ) -> Self {
         let spec = &assignment.spec;
         let (export, view, size_bytes) =
@@ -135,12 +143,19 @@ impl ClientTask {
             },
             spec.shard_count,
             build_settings(assignment, size_bytes),
+            write_order,
         )
     }
 
     /// Opens another connection to the same export.
     pub fn connect_again(&self, context: &mut Context) -> Self {
-        Self::open_connection(context, self.info, self.shard_count, self.settings.clone())
+        Self::open_connection(
+            context,
+            self.info,
+            self.shard_count,
+            self.settings.clone(),
+            self.write_order.clone(),
+        )
     }
 
     fn open_connection(
@@ -148,6 +163,7 @@ impl ClientTask {
         info: ClientInfo,
         shard_count: u16,
         settings: ClientSettings,
+        write_order: WriteOrder,
     ) -> Self {
         let info = ClientInfo { id: ClientId(context.environment.allocate_id()), ..info };
         let open_at = context.environment.read_clock(info.node);
@@ -159,8 +175,16 @@ impl ClientTask {
             socket: ClientSocket::new(info.get_endpoint(), open_at),
             shard_queues_stalled_until: Time::ZERO,
             input: VecDeque::new(),
-            pipeline: create_pipeline(open_at, &info, open_at, shard_count, settings.clone()),
+            pipeline: create_pipeline(
+                open_at,
+                &info,
+                open_at,
+                shard_count,
+                settings.clone(),
+                write_order.clone(),
+            ),
             settings,
+            write_order,
             operations: BTreeMap::new(),
         };
         context.environment.set_timer(info.get_endpoint(), task.pipeline.poll_timeout());
@@ -184,6 +208,13 @@ impl ClientTask {
 
     pub fn is_drained(&self) -> bool {
         self.pipeline.is_drained()
+    }
+
+    /// Call it after each turn of another client of the volume's task.
+    pub fn schedule_turn_if_woken(&mut self, context: &mut Context) {
+        if self.pipeline.get_output().take_wake_flag() {
+            self.schedule_turn(context);
+        }
     }
 
     fn schedule_turn(&self, context: &mut Context) {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use pipevol_checker::Request;
 use pipevol_manager::rules::{Records, contains_volumes, prepare_restored_records};
-use pipevol_protocol::{BLOCK_SIZE, ShardKey};
+use pipevol_protocol::{BLOCK_SIZE, ShardKey, VolumeId};
 use pipevol_store::disk::{FileId, FileKind};
 use pipevol_store::memory_disk::MemoryDisk;
 use pipevol_supervision::HandoverStep;
@@ -157,6 +157,13 @@ impl Cluster {
 
     pub fn get_handover_step(&self, node: NodeId) -> Option<HandoverStep> {
         self.controllers.get(&node)?.get_handover_step()
+    }
+
+    /// Whether `node` knows that it is the source or the destination of a migration of `volume`.
+    pub(crate) fn is_migrating(&self, node: NodeId, volume: VolumeId) -> bool {
+        let mut tasks =
+            self.controllers.get(&node).into_iter().flat_map(|process| process.tasks.values());
+        tasks.any(|task| task.volume == volume && task.driver.get_assignment().migration.is_some())
     }
 
     /// SIGKILL: the page cache survives, and the kernel closes the connections.

@@ -33,8 +33,14 @@ impl ForwardedTask {
         assignment: &VolumeAssignment,
     ) -> Self {
         let settings = build_settings(assignment, info.size_bytes);
-        let pipeline =
-            create_pipeline(now, &info, started_at, assignment.spec.shard_count, settings);
+        let pipeline = create_pipeline(
+            now,
+            &info,
+            started_at,
+            assignment.spec.shard_count,
+            settings,
+            Default::default(),
+        );
         Self { info, forwarded_export, route, pipeline, client: ForwardedClient::new(started_at) }
     }
 

@@ -1,6 +1,8 @@
 //! Collects what a pipeline sends in one turn, and puts it on the simulated network.
 
-use std::task::Waker;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::task::Wake;
 use std::time::{Duration, Instant};
 
 use pipevol_api::{ForwardTarget, VolumeAssignment};
@@ -8,7 +10,7 @@ use pipevol_protocol::{ExportId, ForwardRequest, ForwardResponse, OwnerId, Shard
 use pipevol_replication::ShardRequest;
 use pipevol_supervision::pipeline::{
     ClientMemory, ClientSettings, ForwardLink, LinkClosed, MemoryAccount, MemoryBudget,
-    MemoryShare, Pipeline, PipelineConfig, PipelineOutput,
+    MemoryShare, Pipeline, PipelineConfig, PipelineOutput, WriteOrder,
 };
 
 use super::{ClientInfo, Context};
@@ -24,7 +26,18 @@ enum LinkAction {
     Send(ForwardRequest),
 }
 
+/// Set when the pipeline needs a turn.
+#[derive(Default)]
+struct WakeFlag(AtomicBool);
+
+impl Wake for WakeFlag {
+    fn wake(self: Arc<Self>) {
+        self.0.store(true, Ordering::Relaxed);
+    }
+}
+
 pub(super) struct PendingOutput {
+    wake_flag: Arc<WakeFlag>,
     queued: Vec<(ShardIndex, ShardRequest)>,
     sent: Vec<(ShardIndex, ShardRequest)>,
     link_actions: Vec<LinkAction>,
@@ -42,6 +55,7 @@ pub(super) fn create_pipeline<C>(
     open_at: Instant,
     shard_count: u16,
     settings: ClientSettings,
+    write_order: WriteOrder,
 ) -> Pipeline<C, PendingOutput> {
     let share = MemoryShare::new(&MemoryBudget::new(MEMORY_BUDGET_BYTES).clients);
     let config = PipelineConfig {
@@ -54,11 +68,14 @@ pub(super) fn create_pipeline<C>(
         shard_count,
         counters: Default::default(),
         is_paused: false,
+        write_order,
         memory: ClientMemory::new(MemoryAccount::new(&share)),
     };
     let (queued, sent, link_actions, link, link_owner, responses, is_link_closed) =
         Default::default();
+    let wake_flag = Arc::<WakeFlag>::default();
     let output = PendingOutput {
+        wake_flag: wake_flag.clone(),
         queued,
         sent,
         link_actions,
@@ -68,10 +85,14 @@ pub(super) fn create_pipeline<C>(
         is_link_closed,
         received_at: now,
     };
-    Pipeline::new(now, config, output, Waker::noop().clone())
+    Pipeline::new(now, config, output, wake_flag.into())
 }
 
 impl PendingOutput {
+    pub fn take_wake_flag(&self) -> bool {
+        self.wake_flag.0.swap(false, Ordering::Relaxed)
+    }
+
     /// Ignores an earlier link.
     pub fn receive_messages(&mut self, now: Instant, Turn { route, messages }: Turn) {
         self.received_at = now;

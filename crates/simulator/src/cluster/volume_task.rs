@@ -11,6 +11,7 @@ use pipevol_protocol::{
     VolumeEvent, VolumeEventKind, VolumeId,
 };
 use pipevol_replication::{ClientId, CopyBudget, HostEvidence};
+use pipevol_supervision::pipeline::WriteOrder;
 use pipevol_supervision::{
     DriverAction, HandoverObstacle, HandoverStep, HeadClients, VolumeDriver,
 };
@@ -58,7 +59,9 @@ pub(super) struct VolumeTask {
     pending_commit: Option<PendingCommit>,
     group_progress: Option<GroupProgress>,
     is_paused: bool,
+    has_had_migration: bool,
     started_at: Instant,
+    write_order: WriteOrder,
     forwarded_clients: BTreeMap<ClientId, ForwardedTask>,
     pub migration_report: Option<MigrationReport>,
 }
@@ -105,7 +108,9 @@ impl VolumeTask {
             pending_commit: None,
             group_progress: None,
             is_paused: false,
+            has_had_migration: assignment.migration.is_some(),
             started_at: context.environment.read_clock(node),
+            write_order: WriteOrder::default(),
             forwarded_clients: BTreeMap::new(),
             migration_report: None,
         }
@@ -114,7 +119,12 @@ impl VolumeTask {
     pub fn adopt_clients(&mut self, context: &mut Context, inherited: InheritedVolume) {
         self.export_ids = inherited.export_ids;
         for client in inherited.clients {
-            let client = client.adopt_client(context, self.owner, &inherited.assignment);
+            let client = client.adopt_client(
+                context,
+                self.owner,
+                &inherited.assignment,
+                self.write_order.clone(),
+            );
             self.clients.insert(client.get_info().id, client);
         }
     }
@@ -239,6 +249,7 @@ impl VolumeTask {
                 self.execute_actions(context);
             }
         }
+        self.clients.values_mut().for_each(|client| client.schedule_turn_if_woken(context));
         self.report_drained_clients(context);
         self.update_migration_report(context);
         Ok(())
@@ -317,12 +328,27 @@ impl VolumeTask {
         for task in self.forwarded_clients.values_mut() {
             task.pipeline.set_settings(build_settings(&assignment, assignment.spec.size_bytes));
         }
+        self.has_had_migration |= assignment.migration.is_some();
         for export in &assignment.exports {
-            if !self.export_ids.contains(&export.id) {
-                self.export_ids.push(export.id);
+            let is_new = !self.export_ids.contains(&export.id);
+            self.export_ids.extend(is_new.then_some(export.id));
+            // A guest that has ended during a migration starts again once that is over.
+            let needs_guest = assignment.migration.is_none()
+                && self.has_had_migration
+                && !self
+                    .clients
+                    .values()
+                    .any(|client| client.export_id == export.id && client.is_open());
+            if is_new || needs_guest {
                 for _ in 0..CLIENTS_PER_EXPORT {
-                    let client =
-                        ClientTask::connect(context, self.node, self.owner, &assignment, export);
+                    let client = ClientTask::connect(
+                        context,
+                        self.node,
+                        self.owner,
+                        &assignment,
+                        export,
+                        self.write_order.clone(),
+                    );
                     self.add_client(context, client);
                 }
             }

@@ -59,6 +59,9 @@ pub(crate) enum FaultKind {
     ForcedTakeover,
     /// A controller passes its clients to its next process. Any node may fail at any step.
     Handover,
+    /// A live migration, in which either controller or the manager may fail at any step. It is not in
+    /// [`Self::ALL`], because only a client on a Unix socket can migrate.
+    Migration,
 }
 
 impl FaultKind {

@@ -4,6 +4,7 @@ mod connections;
 mod destruction;
 mod kinds;
 mod metadata;
+mod migration;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -64,6 +65,8 @@ enum Repair {
     FreeSpace(NodeId),
     RemoveCommitFaults,
     RecoverMetadata,
+    AddRequests(u64),
+    ContinueMigration(migration::Migration),
 }
 
 pub(crate) struct FaultInjector {
@@ -98,11 +101,15 @@ impl FaultInjector {
     }
 
     pub fn handle_timeout(&mut self, simulation: &mut Simulation) -> CheckResult {
-        let Simulation { cluster, workload, operator, .. } = simulation;
-        let now = cluster.get_time();
-        cluster.get_checkers().faults_end_at = Time::MAX;
+        let now = simulation.cluster.get_time();
+        simulation.cluster.get_checkers().faults_end_at = Time::MAX;
         for (_, repair) in Vec::from_iter(self.repairs.extract_if(.., |(time, _)| *time <= now)) {
+            let Simulation { cluster, workload, operator, .. } = simulation;
             match repair {
+                Repair::AddRequests(count) => workload.add_requests(count),
+                Repair::ContinueMigration(migration) => {
+                    self.execute_migration_step(simulation, migration)?
+                }
                 Repair::StartNode(node) => cluster.start_node(node),
                 Repair::KillNode { node, start_at } => {
                     cluster.kill_node(node)?;
@@ -154,7 +161,7 @@ impl FaultInjector {
                 }
             }
         }
-        self.announce_end_of_faults(cluster);
+        self.announce_end_of_faults(&mut simulation.cluster);
         Ok(())
     }
 
@@ -186,6 +193,10 @@ impl FaultInjector {
             FaultKind::ForcedTakeover => self.force_takeover(simulation).unwrap_or_default(),
             FaultKind::Handover => {
                 self.begin_handover(cluster, node);
+                Vec::new()
+            }
+            FaultKind::Migration => {
+                self.start_migration(simulation);
                 Vec::new()
             }
             FaultKind::StaggeredPowerLoss => {
@@ -426,11 +437,7 @@ impl FaultInjector {
 
     /// The old controller stays reachable, is paused, or is frozen or cut off together with a replica.
     fn force_takeover(&mut self, simulation: &mut Simulation) -> Option<Vec<Repair>> {
-        // An export that opens before the administrator has seen a revert end cannot be checked.
-        let is_revert =
-            |request: &_| matches!(request, AdminRequest::Snapshot(_, _, SnapshotAction::Revert));
-        if !simulation.operator.is_idle() || simulation.administrator.iter_requests().any(is_revert)
-        {
+        if !may_move_volume(simulation) {
             return None;
         }
         let volume = self.random.choose_value(&simulation.list_volumes());
@@ -479,6 +486,13 @@ impl FaultInjector {
     fn sample_delay(&mut self) -> Duration {
         self.random.sample_log_uniform(Duration::from_millis(1), Duration::from_millis(500))
     }
+}
+
+/// An export that opens before the administrator has seen a revert end cannot be checked.
+fn may_move_volume(simulation: &Simulation) -> bool {
+    let is_revert =
+        |request: &_| matches!(request, AdminRequest::Snapshot(_, _, SnapshotAction::Revert));
+    simulation.operator.is_idle() && !simulation.administrator.iter_requests().any(is_revert)
 }
 
 fn reboot_with_controllers(cluster: &mut Cluster, replica: NodeId) -> CheckResult<Vec<Repair>> {

@@ -296,3 +296,62 @@ fn power_loss_on_the_source_and_every_replica_fails_the_export_of_a_migrated_cli
     }
     Ok(())
 }
+
+/// Two connections of the destination write the same blocks, so a write that ran before and after another would
+/// break the history.
+#[test]
+fn writes_that_are_sent_again_take_effect_once() -> CheckResult {
+    for seed in 0..40 {
+        let random = &mut SmallRng::seed_from_u64(seed);
+        let mut simulation = start_used_volume(ClusterConfig { seed, ..Default::default() })?;
+        let config = &mut simulation.workload.config;
+        (config.hot_block_percent, config.force_unit_access_percent) = (70, 20);
+        let client = start_migration(&mut simulation, OTHER_CONTROLLER)?;
+        simulation.workload.only_node = Some(OTHER_CONTROLLER);
+        simulation.workload.add_requests(600);
+        simulation.run_for(random.random_range(MILLISECOND..5 * MILLISECOND))?;
+        if seed % 2 == 0 {
+            simulation.cluster.reset_links(OTHER_CONTROLLER, || random.random());
+            simulation.run_for(random.random_range(MILLISECOND..40 * MILLISECOND))?;
+        }
+        simulation.cluster.kill_node(CONTROLLER)?;
+        if seed % 4 < 2 {
+            simulation.cluster.start_node(CONTROLLER);
+        } else {
+            simulation.execute_command(build_command(VolumeAction::CommitMigration))?;
+        }
+        simulation.wait_for_replies()?;
+        execute_on_client(&mut simulation, &client, Request::Flush)?.unwrap();
+    }
+    Ok(())
+}
+
+/// The write of block 0 ran before the source's own, so its repeat must fail. That of block 1 has no such successor.
+#[test]
+fn repeated_write_replaces_no_later_write_of_the_source() -> CheckResult {
+    for (local_block, restarts_source) in [(0, false), (0, true), (1, false)] {
+        let mut simulation = start_used_volume(ClusterConfig::default())?;
+        let client = start_migration(&mut simulation, OTHER_CONTROLLER)?;
+        execute_on_client(&mut simulation, &client, build_write(0))?.unwrap();
+        let earlier_data = simulation.read_block(0)?;
+        simulation.cluster.cut_one_way(CONTROLLER, OTHER_CONTROLLER);
+        let id = simulation.cluster.submit_request(&client, build_write(0));
+        simulation.run_for(10 * MILLISECOND)?;
+        assert!(simulation.read_block(0)? != earlier_data);
+        if restarts_source {
+            simulation.cluster.kill_node(CONTROLLER)?;
+            simulation.cluster.start_node(CONTROLLER);
+        }
+        simulation.execute_request(build_write(local_block))?.unwrap();
+        let expected = simulation.read_block(0)?;
+        simulation.cluster.kill_node(CONTROLLER)?;
+        simulation.cluster.set_errors_forbidden(local_block != 0);
+        simulation.execute_command(build_command(VolumeAction::CommitMigration))?;
+        simulation.wait_for_replies()?;
+        assert!(simulation.read_block(0)? == expected);
+        let mut completions = simulation.cluster.list_completions().iter();
+        let completion = completions.find(|completion| completion.id == id).unwrap();
+        assert_eq!(completion.result.is_ok(), local_block != 0);
+    }
+    Ok(())
+}

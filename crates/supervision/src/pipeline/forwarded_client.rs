@@ -6,7 +6,8 @@ use std::collections::VecDeque;
 use std::time::Instant;
 
 use pipevol_protocol::{
-    ForwardRequest, ForwardResponse, ForwardedOutput, MAX_PAYLOAD_BYTES, Operation, Tag,
+    ForwardRequest, ForwardResponse, ForwardedOutput, ForwardedWrite, MAX_PAYLOAD_BYTES, Operation,
+    Tag,
 };
 
 use super::{
@@ -19,12 +20,14 @@ const MAX_BACKLOG_BYTES: u64 = 2 * (MAX_BUFFERED_BYTES + MAX_PAYLOAD_BYTES);
 
 pub struct ForwardedClient {
     /// The requests that the pipeline has not taken.
-    backlog: VecDeque<(Tag, Operation)>,
+    backlog: VecDeque<(Tag, Operation, ForwardedWrite)>,
     backlog_bytes: u64,
     state: SocketState,
     /// When the unanswered probe was sent.
     probed_at: Option<Instant>,
     has_probed: bool,
+    /// [`ForwardResponse::Drained`] is sent.
+    is_drained: bool,
 }
 
 impl ForwardedClient {
@@ -43,6 +46,7 @@ impl ForwardedClient {
             state,
             probed_at: None,
             has_probed: false,
+            is_drained: false,
         }
     }
 
@@ -50,10 +54,10 @@ impl ForwardedClient {
     pub fn handle_request(&mut self, request: ForwardRequest) -> Result<(), LinkClosed> {
         match request {
             ForwardRequest::Open { .. } => return Err(LinkClosed),
-            ForwardRequest::Execute(tag, operation) => {
+            ForwardRequest::Execute(tag, operation, write) => {
                 let operation = operation.into_operation().ok_or(LinkClosed)?;
                 self.backlog_bytes += get_write_bytes(&operation);
-                self.backlog.push_back((tag, operation));
+                self.backlog.push_back((tag, operation, write));
             }
             ForwardRequest::ClientOpen => {
                 self.state.open_at = self.probed_at.take().ok_or(LinkClosed)?
@@ -74,6 +78,10 @@ impl ForwardedClient {
         mut send_response: impl FnMut(ForwardResponse),
     ) {
         pipeline.handle_socket_state(self.state);
+        if self.is_drained {
+            self.backlog.clear();
+            self.backlog_bytes = 0;
+        }
         loop {
             pipeline.advance(now, |tag, result| {
                 send_response(ForwardResponse::Reply(tag, ForwardedOutput::from_result(result)))
@@ -82,9 +90,11 @@ impl ForwardedClient {
                 break;
             }
             while pipeline.has_capacity(unsent_bytes)
-                && let Some((tag, operation)) = self.backlog.pop_front()
+                && let Some((tag, operation, write)) = self.backlog.pop_front()
             {
                 self.backlog_bytes -= get_write_bytes(&operation);
+                // A request that the limiter defers leaves no capacity, so it is still the latest at its admission.
+                pipeline.router.set_forwarded_write(Some(write));
                 pipeline.submit_request(now, tag, operation);
             }
         }
@@ -92,7 +102,15 @@ impl ForwardedClient {
             pipeline.handle_empty_input(now);
         }
         pipeline.get_memory().update_usage(unsent_bytes + self.backlog_bytes as usize);
-        // The first probe saves the first write a round trip.
+        if self.is_drained {
+            return;
+        }
+        if pipeline.is_drained() || (pipeline.get_close_deadline().is_some() && pipeline.is_empty())
+        {
+            self.is_drained = true;
+            return send_response(ForwardResponse::Drained);
+        }
+        // The first probe accepts the link, and saves the first write a round trip.
         let needs_probe =
             !std::mem::replace(&mut self.has_probed, true) || pipeline.needs_open_proof();
         if needs_probe && self.probed_at.is_none() && !self.state.has_hang_up {

@@ -3,26 +3,33 @@
 //! The owner treats each link as a connection. It asks whether that is still open before it lets a write
 //! replace another connection's, and this side answers from the client's own socket. A link that this side has
 //! closed gets no such answer, so the writes on it can no longer replace later ones.
+//!
+//! A request without an answer is sent again: on the next link, or to this node's shards once it owns the volume.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::task::Waker;
 use std::time::{Duration, Instant};
 
 use pipevol_api::ForwardTarget;
 use pipevol_protocol::{
-    ForwardRequest, ForwardResponse, ForwardedOperation, Operation, OperationError,
-    OperationResult, Tag,
+    ForwardRequest, ForwardResponse, ForwardedOperation, ForwardedWrite, Operation, OperationError,
+    OperationResult, Tag, WriteGeneration,
 };
 
 use super::SocketState;
+use super::write_order::{WriteOrder, WriteTicket};
 
 const REDIAL_INTERVAL: Duration = Duration::from_millis(20);
+/// A connection uses a write generation for at least this long. While both hosts write the same blocks, the
+/// source's client would otherwise wait for the manager before nearly every write.
+const MIN_GENERATION_DURATION: Duration = Duration::from_millis(250);
 
 #[derive(Debug)]
 pub struct LinkClosed;
 
 /// At most one link, which a [`super::Pipeline`] drives in each of its turns.
 pub trait ForwardLink {
-    /// Replaces the link, and sends [`ForwardRequest::Open`]. Requests may follow at once.
+    /// Replaces the link, and sends [`ForwardRequest::Open`].
     fn open_link(&mut self, target: &ForwardTarget);
 
     /// Nothing that was received on the link may be returned afterwards.
@@ -42,42 +49,115 @@ pub struct HeldRequest<C> {
     pub context: C,
     pub operation: Operation,
     pub submitted_at: Instant,
+    /// Present for a write.
+    pub ticket: Option<WriteTicket>,
+    /// Present once it has been sent, unless the owner is known not to have executed it.
+    attempt: Option<ForwardedWrite>,
+}
+
+impl<C> HeldRequest<C> {
+    /// Present for a write that may have run on an earlier link.
+    pub fn get_repeat(&self) -> Option<ForwardedWrite> {
+        self.attempt.filter(|attempt| attempt.is_repeat && self.ticket.is_some())
+    }
+
+    fn may_start(&self, is_forwarded: bool) -> bool {
+        self.ticket.as_ref().is_none_or(|ticket| ticket.may_start(is_forwarded))
+    }
 }
 
 enum LinkState {
     Closed {
         redial_at: Instant,
     },
+    /// It carries no request, so a refusal leaves no doubt about one.
+    Opening,
     Open {
-        /// The requests before this one are sent.
-        next_tag: Tag,
         /// When the unanswered probe arrived.
         probed_at: Option<Instant>,
         has_sent_close: bool,
     },
+    /// This node owns the volume.
+    Ended,
 }
 
 pub struct Forwarder<C> {
-    pub target: ForwardTarget,
     pub io_timeout: Duration,
+    /// Absent once the link has ended.
+    target: Option<ForwardTarget>,
+    /// That of the latest write, and when its first write was sent.
+    generation: Option<(WriteGeneration, Instant)>,
+    order: WriteOrder,
+    waker: Waker,
     link: LinkState,
     /// Each stays until it is answered, so that it can be sent again. Oldest first.
     requests: BTreeMap<Tag, HeldRequest<C>>,
+    /// The requests that the current link has not carried.
+    unsent_tags: BTreeSet<Tag>,
+    /// Set while one of those may be ready.
+    send_at: Option<Instant>,
     next_tag: Tag,
     client: Option<SocketState>,
     results: VecDeque<(C, OperationResult)>,
 }
 
 impl<C> Forwarder<C> {
-    pub fn new(now: Instant, target: ForwardTarget, io_timeout: Duration) -> Self {
-        let (requests, client, results) = Default::default();
-        let (link, next_tag) = (LinkState::Closed { redial_at: now }, Tag(0));
-        Self { target, io_timeout, link, requests, next_tag, client, results }
+    pub fn new(
+        now: Instant,
+        target: Option<ForwardTarget>,
+        io_timeout: Duration,
+        order: WriteOrder,
+        waker: Waker,
+    ) -> Self {
+        Self {
+            io_timeout,
+            link: match target {
+                Some(_) => LinkState::Closed { redial_at: now },
+                None => LinkState::Ended,
+            },
+            target,
+            generation: None,
+            order,
+            waker,
+            requests: BTreeMap::new(),
+            unsent_tags: BTreeSet::new(),
+            send_at: None,
+            next_tag: Tag(0),
+            client: None,
+            results: VecDeque::new(),
+        }
+    }
+
+    /// `None` says that this node owns the volume. Its takeover fences what the link has carried.
+    pub fn set_target(&mut self, target: Option<ForwardTarget>, link: &mut impl ForwardLink) {
+        if target.is_none() {
+            self.close_link(link, LinkState::Ended);
+        }
+        self.target = target;
+    }
+
+    /// Whether the pipeline may give its later requests directly to its shards.
+    pub fn is_finished(&self) -> bool {
+        self.target.is_none()
+            && self.order.end_forwarding()
+            && self.requests.is_empty()
+            && self.results.is_empty()
     }
 
     pub fn submit_request(&mut self, now: Instant, context: C, operation: Operation) {
-        self.requests.insert(self.next_tag, HeldRequest { context, operation, submitted_at: now });
+        let written_range = match operation {
+            Operation::Write { offset, ref data, .. } => Some((offset, data.len() as u64)),
+            Operation::Zero { offset, length, .. } => Some((offset, length)),
+            _ => None,
+        };
+        let ticket = written_range.map(|(offset, length)| {
+            self.order.add_write(offset..offset.saturating_add(length), &self.waker)
+        });
+        let request = HeldRequest { context, operation, submitted_at: now, ticket, attempt: None };
+        self.requests.insert(self.next_tag, request);
+        self.unsent_tags.insert(self.next_tag);
         self.next_tag.0 += 1;
+        self.send_at.get_or_insert(now);
     }
 
     pub fn handle_socket_state(&mut self, state: SocketState) {
@@ -85,44 +165,45 @@ impl<C> Forwarder<C> {
     }
 
     pub fn needs_open_proof(&self) -> bool {
-        matches!(self.link, LinkState::Open { probed_at: Some(_), has_sent_close: false, .. })
+        matches!(self.link, LinkState::Open { probed_at: Some(_), has_sent_close: false })
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
-        let send_at = match self.link {
+        let redial_at = match self.link {
             LinkState::Closed { redial_at } => Some(redial_at),
-            LinkState::Open { next_tag, .. } => {
-                self.requests.range(next_tag..).next().map(|(_, request)| request.submitted_at)
-            }
+            _ => None,
         };
-        let oldest = self.requests.values().next();
-        oldest
-            .map(|request| request.submitted_at + self.io_timeout)
-            .into_iter()
-            .chain(send_at)
-            .min()
+        let expiry =
+            self.requests.values().next().map(|oldest| oldest.submitted_at + self.io_timeout);
+        [redial_at, self.send_at, expiry].into_iter().flatten().min()
     }
 
     pub fn poll_result(&mut self) -> Option<(C, OperationResult)> {
         self.results.pop_front()
     }
 
-    /// The unanswered requests, oldest first. [`Self::poll_result`] must have returned `None`.
-    pub fn into_requests(self) -> impl Iterator<Item = HeldRequest<C>> {
-        self.requests.into_values()
-    }
-
-    pub fn advance(&mut self, now: Instant, link: &mut impl ForwardLink) {
+    /// Once this node owns the volume, the requests go to `execute_request` instead of `link`.
+    pub fn advance(
+        &mut self,
+        now: Instant,
+        link: &mut impl ForwardLink,
+        execute_request: impl FnMut(HeldRequest<C>),
+    ) {
         self.expire_requests(now, link);
-        if matches!(self.link, LinkState::Closed { redial_at } if redial_at <= now) {
-            link.open_link(&self.target);
-            self.link =
-                LinkState::Open { next_tag: Tag(0), probed_at: None, has_sent_close: false };
+        self.send_at = None;
+        let Some(target) = &self.target else {
+            self.unsent_tags.clear();
+            let ready = self.requests.extract_if(.., |_, request| request.may_start(false));
+            return ready.map(|(_, request)| request).for_each(execute_request);
+        };
+        match self.link {
+            LinkState::Closed { redial_at } if now < redial_at => return,
+            LinkState::Closed { .. } => {
+                link.open_link(target);
+                self.link = LinkState::Opening;
+            }
+            _ => self.send_requests(now, link, target.generation),
         }
-        if matches!(self.link, LinkState::Closed { .. }) {
-            return;
-        }
-        self.send_requests(link);
         let mut responses = Vec::new();
         let (now, result) = link.exchange_messages(&mut responses);
         let mut responses = responses.into_iter();
@@ -131,7 +212,7 @@ impl<C> Forwarder<C> {
             .and(result)
             .is_err()
         {
-            self.close_link(now, link);
+            self.close_link(link, LinkState::Closed { redial_at: now + REDIAL_INTERVAL });
         }
     }
 
@@ -139,24 +220,31 @@ impl<C> Forwarder<C> {
         while let Some(entry) = self.requests.first_entry()
             && entry.get().submitted_at + self.io_timeout <= now
         {
-            let HeldRequest { context, operation, .. } = entry.remove();
+            let (tag, HeldRequest { context, ticket, .. }) = entry.remove_entry();
             self.results.push_back((context, Err(OperationError::TimedOut)));
-            if matches!(operation, Operation::Write { .. } | Operation::Zero { .. })
-                && matches!(self.link, LinkState::Open { .. })
-            {
+            let is_sent = !self.unsent_tags.remove(&tag);
+            if ticket.is_some() && is_sent && matches!(self.link, LinkState::Open { .. }) {
                 tracing::debug!("forwarded write times out, and its link closes");
-                self.close_link(now, link);
+                self.close_link(link, LinkState::Closed { redial_at: now + REDIAL_INTERVAL });
             }
         }
     }
 
-    fn close_link(&mut self, now: Instant, link: &mut impl ForwardLink) {
+    fn close_link(&mut self, link: &mut impl ForwardLink, next_state: LinkState) {
         link.close_link();
-        self.link = LinkState::Closed { redial_at: now + REDIAL_INTERVAL };
+        self.link = next_state;
+        self.unsent_tags = self.requests.keys().copied().collect();
+        let attempts = self.requests.values_mut().flat_map(|request| &mut request.attempt);
+        attempts.for_each(|attempt| attempt.is_repeat = true);
     }
 
-    fn send_requests(&mut self, link: &mut impl ForwardLink) {
-        let LinkState::Open { next_tag, probed_at, has_sent_close } = &mut self.link else {
+    fn send_requests(
+        &mut self,
+        now: Instant,
+        link: &mut impl ForwardLink,
+        latest: WriteGeneration,
+    ) {
+        let LinkState::Open { probed_at, has_sent_close } = &mut self.link else {
             return;
         };
         if probed_at
@@ -170,13 +258,28 @@ impl<C> Forwarder<C> {
         {
             link.send_request(ForwardRequest::ClientClosed);
         }
-        for (tag, request) in self.requests.range(std::mem::replace(next_tag, self.next_tag)..) {
-            let operation = ForwardedOperation::new(&request.operation);
-            link.send_request(ForwardRequest::Execute(
-                *tag,
-                operation.expect("the head has no diff"),
-            ));
-        }
+        self.generation.take_if(|(generation, started_at)| {
+            *generation != latest && *started_at + MIN_GENERATION_DURATION <= now
+        });
+        self.unsent_tags.retain(|tag| {
+            let request = self.requests.get_mut(tag).expect("an unsent request has no answer");
+            if !request.may_start(true) {
+                return true;
+            }
+            if request.get_repeat().is_some() {
+                tracing::debug!("forwarded write is sent again");
+            }
+            let generation = match request.ticket {
+                Some(_) => self.generation.get_or_insert((latest, now)).0,
+                None => latest,
+            };
+            let attempt =
+                *request.attempt.get_or_insert(ForwardedWrite { generation, is_repeat: false });
+            let operation =
+                ForwardedOperation::new(&request.operation).expect("the head has no diff");
+            link.send_request(ForwardRequest::Execute(*tag, operation, attempt));
+            false
+        });
     }
 
     fn handle_response(
@@ -186,6 +289,13 @@ impl<C> Forwarder<C> {
     ) -> Result<(), LinkClosed> {
         match (response, &mut self.link) {
             (ForwardResponse::Probe, LinkState::Open { probed_at, .. }) => *probed_at = Some(now),
+            (ForwardResponse::Probe, link) => {
+                *link = LinkState::Open { probed_at: Some(now), has_sent_close: false };
+                self.send_at = Some(now);
+            }
+            (ForwardResponse::Reply(tag, _), _) if self.unsent_tags.contains(&tag) => {
+                return Err(LinkClosed);
+            }
             (ForwardResponse::Reply(tag, result), _) => {
                 // A request that has timed out is no longer here.
                 let Some(request) = self.requests.get(&tag) else { return Ok(()) };
@@ -196,7 +306,12 @@ impl<C> Forwarder<C> {
                 self.results
                     .extend(self.requests.remove(&tag).map(|request| (request.context, result)));
             }
-            (ForwardResponse::Probe, LinkState::Closed { .. }) => {}
+            (ForwardResponse::Drained, _) => {
+                for request in self.requests.values_mut() {
+                    request.attempt.take_if(|attempt| !attempt.is_repeat);
+                }
+                return Err(LinkClosed);
+            }
         }
         Ok(())
     }

@@ -9,6 +9,7 @@ mod limiter;
 mod memory_budget;
 mod request_summary;
 mod write_batcher;
+mod write_order;
 
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::task::Waker;
@@ -30,6 +31,8 @@ use self::limiter::{Admission, ClientLimiter};
 pub use self::memory_budget::{MemoryAccount, MemoryBudget, MemoryShare};
 use self::request_summary::{RequestKind, RequestSummary};
 use self::write_batcher::WriteBatcher;
+pub use self::write_order::WriteOrder;
+use self::write_order::WriteTicket;
 
 /// A connection is not read while it has this many outstanding requests.
 const MAX_REQUEST_COUNT: usize = 2048;
@@ -100,6 +103,7 @@ pub struct PipelineConfig {
     pub shard_count: u16,
     pub counters: SharedCounters,
     pub memory: ClientMemory,
+    pub write_order: WriteOrder,
     /// See [`Pipeline::set_paused`].
     pub is_paused: bool,
 }
@@ -133,6 +137,8 @@ pub struct Pipeline<C, O> {
 enum RequestOwner<C> {
     Client((C, RequestSummary)),
     Breaker(Probe),
+    /// A write that may have run on the source of a migration.
+    Repeat(Box<(Self, Option<WriteTicket>)>),
 }
 
 /// A request that the limiter has not admitted yet.
@@ -155,8 +161,12 @@ impl<C, O: PipelineOutput> Pipeline<C, O> {
             io_timeout: config.settings.io_timeout,
         });
         let ClientSettings { ref forward_target, io_timeout, .. } = config.settings;
-        let forwarder =
-            forward_target.clone().map(|target| Forwarder::new(now, target, io_timeout).into());
+        // Another connection may still repeat its writes after the volume has moved here.
+        let needs_forwarder = forward_target.is_some() || !config.write_order.end_forwarding();
+        let forwarder = needs_forwarder.then(|| {
+            let (target, order) = (forward_target.clone(), config.write_order.clone());
+            Forwarder::new(now, target, io_timeout, order, waker.clone()).into()
+        });
         let mut pipeline = Self {
             forwarder,
             output,
@@ -212,19 +222,9 @@ impl<C, O: PipelineOutput> Pipeline<C, O> {
         let PipelineConfig { client, snapshot_size_bytes, ref settings, .. } = self.config;
         self.router.set_size(snapshot_size_bytes.unwrap_or(settings.size_bytes));
         self.router.set_io_timeout(settings.io_timeout);
-        match (&mut self.forwarder, &settings.forward_target) {
-            (Some(forwarder), Some(target)) => {
-                (forwarder.target, forwarder.io_timeout) = (target.clone(), settings.io_timeout);
-            }
-            // This node now owns the volume. Its takeover fences what the link has carried.
-            (forwarder, _) => {
-                self.output.get_forward_link().close_link();
-                let requests =
-                    forwarder.take().into_iter().flat_map(|forwarder| forwarder.into_requests());
-                for HeldRequest { context, operation, submitted_at } in requests {
-                    self.router.submit(submitted_at, context, operation);
-                }
-            }
+        if let Some(forwarder) = &mut self.forwarder {
+            forwarder.io_timeout = settings.io_timeout;
+            forwarder.set_target(settings.forward_target.clone(), self.output.get_forward_link());
         }
         let inflight_count = self.count_inflight_requests();
         let join_limiter =
@@ -282,10 +282,8 @@ impl<C, O: PipelineOutput> Pipeline<C, O> {
 
     /// Whether a write waits for [`Self::handle_socket_state`] with a newer proof.
     pub fn needs_open_proof(&self) -> bool {
-        match &self.forwarder {
-            Some(forwarder) => forwarder.needs_open_proof(),
-            None => !self.is_empty() && self.router.get_proof_request().is_some(),
-        }
+        self.forwarder.as_ref().is_some_and(|forwarder| forwarder.needs_open_proof())
+            || (!self.is_empty() && self.router.get_proof_request().is_some())
     }
 
     /// See [`RequestRouter::extend_held_writes`].
@@ -385,7 +383,10 @@ impl<C, O: PipelineOutput> Pipeline<C, O> {
         }
         self.router.handle_timeout(now);
         if let Some(forwarder) = &mut self.forwarder {
-            forwarder.advance(now, self.output.get_forward_link());
+            forwarder.advance(now, self.output.get_forward_link(), |request| {
+                submit_held_request(&mut self.router, request)
+            });
+            self.forwarder.take_if(|forwarder| forwarder.is_finished());
         }
         let inflight_count = self.count_inflight_requests();
         self.execute_actions(now, complete_request);
@@ -425,14 +426,22 @@ impl<C, O: PipelineOutput> Pipeline<C, O> {
             let (context, result) = self.forwarder.as_mut()?.poll_result()?;
             Some(RouterAction::Complete { context, result })
         }) {
-            match action {
+            let (owner, result) = match action {
                 RouterAction::Submit { shard, request } => {
                     self.output.queue_request(shard, request);
+                    continue;
                 }
-                RouterAction::Complete { context: RequestOwner::Breaker(probe), .. } => {
-                    self.breaker.handle_probe_completion(probe);
+                RouterAction::Complete { context: RequestOwner::Repeat(repeat), result } => {
+                    (repeat.0, result)
                 }
-                RouterAction::Complete { context: RequestOwner::Client(context), result } => {
+                RouterAction::Complete { context, result } => (context, result),
+            };
+            match owner {
+                RequestOwner::Repeat(_) => {
+                    unreachable!("a request is repeated on this node only once")
+                }
+                RequestOwner::Breaker(probe) => self.breaker.handle_probe_completion(probe),
+                RequestOwner::Client(context) => {
                     if result.is_ok() {
                         self.breaker.handle_success(now);
                     } else if was_blocked && result == Err(OperationError::TimedOut) {
@@ -454,6 +463,21 @@ impl<C, O: PipelineOutput> Pipeline<C, O> {
         }
         counters.inflight_count = self.count_inflight_requests() as u64;
     }
+}
+
+fn submit_held_request<C>(
+    router: &mut RequestRouter<RequestOwner<C>>,
+    request: HeldRequest<RequestOwner<C>>,
+) {
+    let repeat = request.get_repeat();
+    let HeldRequest { mut context, operation, submitted_at, ticket, .. } = request;
+    if repeat.is_some() {
+        tracing::debug!("forwarded write runs again after the move");
+        context = RequestOwner::Repeat((context, ticket).into());
+    }
+    router.set_forwarded_write(repeat);
+    router.submit(submitted_at, context, operation);
+    router.set_forwarded_write(None);
 }
 
 fn route_request<C>(

@@ -86,12 +86,10 @@ impl Volumes {
         ids.filter_map(|(id, _)| {
             let record = self.find_record(*id)?;
             let address = nodes.get(&record.controller)?.record.registration.address;
-            let target = ForwardTarget { node: record.controller.clone(), address };
-            Some((
-                record,
-                &record.find_active_migration()?.export,
-                MigrationRole::Destination(target),
-            ))
+            let MigrationRecord { export, generation, .. } = record.find_active_migration()?;
+            let target =
+                ForwardTarget { node: record.controller.clone(), address, generation: *generation };
+            Some((record, export, MigrationRole::Destination(target)))
         })
     }
 
@@ -162,7 +160,9 @@ pub(super) fn start_migration(
     let (source_export, replaced_export) = (head.spec.id, Some(head.get_first_id()));
     update_volume(cluster, id, |record| {
         let spec = ExportSpec { id: ExportId(record.allocate_id()), ..spec };
+        let previous = record.migration.as_ref().map(|migration| migration.generation);
         record.migration = Some(MigrationRecord {
+            generation: previous.unwrap_or_default().successor(),
             source: record.controller.clone(),
             source_export,
             destination,
@@ -274,7 +274,9 @@ pub fn apply_migration_reports(
         let Some(migration) = record.and_then(VolumeRecord::find_active_migration) else {
             continue;
         };
-        let MigrationRecord { source, destination, export, state, .. } = migration;
+        let &MigrationRecord {
+            ref source, ref destination, ref export, ref state, generation, ..
+        } = migration;
         let (is_source, is_destination) = (source == name, destination == name);
         let (export, is_forwarding) = (export.clone(), *state == MigrationState::Forwarding);
         cluster.write_queue.start_group();
@@ -284,6 +286,14 @@ pub fn apply_migration_reports(
             {
                 // The next report repeats it if the destination is down.
                 let _ = commit_migration(cluster, now, id);
+            }
+            MigrationReport::LocalWriteWaits(reported, blocking)
+                if is_source && reported == export.spec.id && generation <= blocking =>
+            {
+                tracing::debug!("manager starts a write generation for the source's client");
+                update_migration(cluster, id, |migration| {
+                    migration.generation = blocking.successor()
+                });
             }
             MigrationReport::Destination(reported, state)
                 if is_destination && reported == export.spec.id =>

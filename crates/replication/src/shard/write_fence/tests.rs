@@ -43,7 +43,15 @@ impl Fixture {
         let (export, request, part_index) = Default::default();
         let requester = Requester { client, export, request, part_index, deadline: self.now };
         let (proof, sent_before) = (self.proofs[&client], self.advance_clock());
-        QueuedChange { requester, change, is_durable: false, proof, sent_before, release: None }
+        QueuedChange {
+            requester,
+            change,
+            is_durable: false,
+            proof,
+            sent_before,
+            forwarded: None,
+            release: None,
+        }
     }
 
     fn check_change(&mut self, queued: QueuedChange) -> Verdict {
