@@ -99,7 +99,7 @@ group's snapshot. A first fix read the id from the metadata instead, but under t
 | Seed | Violation | Cause | Outcome |
 |---|---|---|---|
 | 525453352770 | Old data | [Both members' disks were rolled back](bugs/rolled-back-members-hide-eviction.md) past an eviction, and the controller and the metadata were lost. | Open, with a test that is expected to fail |
-| 525453180159 | A liveness check | Rebalancing [repeats a stalled move](bugs/rebalancing-repeats-stalled-move.md). | Open, without a directed test |
-| 525453365901 | No verification without mismatches | Probably the same: a volume with one copy and lost blocks gains a second replica every 45 s. | Open, and judged only by its outline |
+| 525453180159 | A liveness check | Rebalancing [repeats a stalled move](bugs/rebalancing-repeats-stalled-move.md). | Fixed |
+| 525453365901 | No verification without mismatches | The same: a volume with one copy and lost blocks gains a second replica every 45 s. | Fixed |
 | 525453230784 | An unexplained `EIO` | Probably the [damaged write after a recovery](bugs/damaged-write-after-recovery.md#what-remains). | Open, and judged only by its outline |
 | 525453204123 | A false report | The checker did not know that a seeded clone inherits its base's lost marks. | Fixed in the checker |

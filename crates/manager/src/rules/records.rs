@@ -448,6 +448,10 @@ impl VolumeRecord {
         ReplicaRecord { is_queued, awaits_seed, ..ReplicaRecord::new(disk) }
     }
 
+    pub fn has_moving_replica(&self) -> bool {
+        self.replicas.iter().any(|replica| replica.is_moving)
+    }
+
     pub fn is_replica_moving(&self, disk: DiskId) -> bool {
         self.replicas.iter().any(|replica| replica.disk == disk && replica.is_moving)
     }

@@ -7,6 +7,7 @@ use pipevol_manager::rules::NodeAction;
 use pipevol_protocol::VolumeId;
 
 use crate::fleet::{CopyRates, Fleet};
+use crate::repair::count_events;
 
 pub const GIB: u64 = 1 << 30;
 
@@ -127,6 +128,36 @@ fn restart_of_a_node_reserves_no_space_for_the_data_that_it_has() {
     fleet.start_node("r0");
     fleet.run_seconds(3);
     assert_eq!(fleet.manager.get_node("r0").unwrap().disks[0].reserved_bytes, 0);
+}
+
+/// A copy that makes no progress stands for one that retries an unreadable block.
+#[test]
+fn stalled_move_is_repeated_after_ever_longer_delays() {
+    let mut fleet = Fleet::new(1, 1, 1);
+    for name in ["v0", "v1", "v2", "v3"] {
+        create_filled_volume(&mut fleet, name, 1, 100 * GIB);
+    }
+    fleet.get_node_mut("r0").report.disks[0].available_bytes -= 400 * GIB;
+    set_copy_rates(&mut fleet, 0, GIB);
+    fleet.add_node("r1", NodeRole::Replica, 1);
+    // These show that the target's disk is not slow.
+    fleet.run_seconds(1);
+    for name in ["empty0", "empty1"] {
+        fleet.create_volume(name, 1).unwrap();
+    }
+    let count_moves = |fleet: &mut Fleet, seconds| {
+        let initial_count = count_events(fleet, EventKind::ReplicaPlaced);
+        fleet.run_seconds(seconds);
+        count_events(fleet, EventKind::ReplicaPlaced) - initial_count
+    };
+    // Each volume is tried at once, and then after 5, 10 and 20 more minutes.
+    let move_counts = [240, 600, 600, 1200].map(|seconds| count_moves(&mut fleet, seconds));
+    assert_eq!(move_counts, [4; 4]);
+
+    set_copy_rates(&mut fleet, GIB, GIB);
+    assert_eq!(count_moves(&mut fleet, 3000), 1);
+    assert_eq!(["r0", "r1"].map(|node| fleet.count_stores(node)), [3, 3]);
+    fleet.assert_converged();
 }
 
 fn read_setting(name: &str, default: u64) -> u64 {

@@ -208,6 +208,9 @@ pub(super) fn age_rebuilds(cluster: &mut Cluster) {
         rebuild.has_timed_out &= rebuild.grace_timer.credit < SWEEP_INTERVAL;
         if has_exceeded_grace_period(cluster, id, disk) != had_exceeded {
             cluster.repair.queue_repair(&cluster.volumes, id);
+            if !had_exceeded && cluster.volumes[&id].record.has_moving_replica() {
+                cluster.repair.move_backoff.record_stall(cluster.term.get_sweep_time(), id);
+            }
         }
     }
 }

@@ -7,6 +7,7 @@ mod admission;
 mod budget;
 mod deletions;
 mod grace_period;
+mod move_backoff;
 mod rebalance;
 mod rebuilds;
 mod replicas;
@@ -21,6 +22,7 @@ use self::admission::admit_rebuilds;
 use self::budget::Budgets;
 pub use self::deletions::sweep_tombstones;
 use self::grace_period::age_rebuilds;
+use self::move_backoff::MoveBackoff;
 pub use self::rebalance::{
     can_move_replica, rebalance_replicas, relieve_filling_disks, start_move,
 };
@@ -59,6 +61,7 @@ pub struct Repair {
     /// For each disk, the bytes that each unfinished rebuild has yet to copy to it.
     reservations: BTreeMap<DiskId, BTreeMap<VolumeId, u64>>,
     budgets: Budgets,
+    move_backoff: MoveBackoff,
     /// The disks on which a rebuild has joined since the last sweep.
     joined_disks: BTreeSet<DiskId>,
     needs_scheduling: bool,
@@ -76,6 +79,7 @@ impl Repair {
             ending_rebuilds: BTreeMap::new(),
             reservations: BTreeMap::new(),
             budgets: Budgets::default(),
+            move_backoff: MoveBackoff::default(),
             joined_disks: BTreeSet::new(),
             needs_scheduling: false,
             scheduled_at: now,
@@ -122,6 +126,7 @@ impl Repair {
     pub fn forget_volume(&mut self, record: &VolumeRecord) {
         self.blocked_volumes.remove(&record.id);
         self.placement_refusals.remove(&record.id);
+        self.move_backoff.forget_volume(record.id);
         for disk in record.iter_disks() {
             self.rebuilds.remove(&(record.id, disk));
         }

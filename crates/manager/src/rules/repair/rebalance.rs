@@ -227,6 +227,7 @@ pub fn can_move_replica(
         urgency,
     };
     record.replicas.len() == usize::from(record.replica_count)
+        && !cluster.repair.move_backoff.is_delayed(cluster.term.get_sweep_time(), id)
         && !cluster.slowness.is_disk_slow(target)
         && cluster.placement.accepts_replica(request, target)
         && placement::find_store_conflict(cluster, record, target).is_none()

@@ -167,7 +167,7 @@ fn set_placement_refusal(
 ) {
     let was_refused = cluster.repair.placement_refusals.remove(&id).is_some();
     let Some(message) = refusal else { return };
-    if cluster.volumes[&id].record.replicas.iter().any(|replica| replica.is_moving) {
+    if cluster.volumes[&id].record.has_moving_replica() {
         volumes::set_moving_replica(cluster, now, id, None);
         return cluster.repair.queue_repair(&cluster.volumes, id);
     }
@@ -182,6 +182,9 @@ fn set_placement_refusal(
 /// the members. One on a lost disk is dropped without a permit, so it is judged if it returns.
 fn remove_surplus_replicas(cluster: &mut Cluster, now: Instant, id: VolumeId) {
     for disk in list_removable_replicas(cluster, &cluster.volumes[&id]) {
+        if cluster.volumes[&id].record.is_replica_moving(disk) {
+            cluster.repair.move_backoff.forget_volume(id);
+        }
         volumes::remove_replica(cluster, now, id, disk);
         tombstones::create_tombstone(cluster, now, disk, id, DeletionCause::Surplus);
         tombstones::permit_deletion(cluster, now, disk, id);
