@@ -13,7 +13,13 @@ use super::value_parsers::parse_milliseconds;
 use crate::terminal::{Confirmation, format_count, format_optional, start_spinner};
 
 const ROLE_ORDER: [NodeRole; 3] = [NodeRole::Manager, NodeRole::Replica, NodeRole::Controller];
-const POLL_INTERVAL: Duration = Duration::from_millis(500);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// A list of the volumes names an obstacle, but costs the manager as much as dozens of requests for its status.
+const MAX_STATUS_WAIT: Duration = Duration::from_secs(2);
+/// They are in the URL.
+const MAX_NAMES_PER_REQUEST: usize = 64;
+/// The controller nodes without a rack restart in at most this many steps.
+const MAX_CONTROLLER_STEP_COUNT: usize = 10;
 
 #[derive(clap::Args)]
 pub struct ClusterArguments {
@@ -25,6 +31,12 @@ pub struct ClusterArguments {
     step_timeout_ms: u64,
     #[command(flatten)]
     confirmation: Confirmation,
+}
+
+/// The volumes before the first step.
+struct InitialState {
+    healthy_ids: BTreeSet<VolumeId>,
+    unhealthy_count: usize,
 }
 
 pub async fn restart_node(
@@ -64,10 +76,12 @@ pub async fn restart_cluster(
     let is_healthy = |volume: &&VolumeInfo| volume.state == VolumeState::Healthy;
     let healthy_ids =
         BTreeSet::from_iter(volumes.iter().filter(is_healthy).map(|volume| volume.id));
+    let initial_state =
+        InitialState { unhealthy_count: volumes.len() - healthy_ids.len(), healthy_ids };
     for (index, step) in steps.iter().enumerate().skip(first_index) {
         eprintln!("Step {} of {}: {}", index + 1, steps.len(), step.join(", "));
         let timeout = Duration::from_millis(step_timeout_ms);
-        run_step(step, &healthy_ids, timeout, client).await.with_context(|| {
+        run_step(step, &initial_state, timeout, client).await.with_context(|| {
             format!(
                 "the restart has stopped; resume it with `pipevol cluster restart --from {}`",
                 step[0]
@@ -78,18 +92,28 @@ pub async fn restart_cluster(
 }
 
 /// The names of the nodes that restart together, in order.
+///
+/// A controller holds no copy, so no failure domain limits its step. The steps only limit the clients that a
+/// defective executable can reach.
 fn plan_steps(nodes: &[NodeInfo], is_by_host: bool) -> Vec<Vec<String>> {
     let mut steps = BTreeMap::<_, Vec<_>>::new();
+    let mut unracked_controllers = Vec::new();
     for NodeInfo { name, role, host, rack, .. } in nodes {
-        let domain = match rack {
-            _ if *role == NodeRole::Manager => (None, Some(name)),
-            Some(rack) if !is_by_host => (Some(rack), None),
-            _ => (None, Some(host)),
+        let domain = match (role, rack) {
+            (NodeRole::Manager, _) => (None, Some(name)),
+            (NodeRole::Controller, None) => {
+                unracked_controllers.push(name.clone());
+                continue;
+            }
+            (NodeRole::Replica, _) if is_by_host => (None, Some(host)),
+            (_, Some(rack)) => (Some(rack), None),
+            (_, None) => (None, Some(host)),
         };
         let role_index = ROLE_ORDER.iter().position(|other| other == role);
         steps.entry((role_index, domain)).or_default().push(name.clone());
     }
-    steps.into_values().collect()
+    let step_length = unracked_controllers.len().div_ceil(MAX_CONTROLLER_STEP_COUNT).max(1);
+    steps.into_values().chain(unracked_controllers.chunks(step_length).map(Vec::from)).collect()
 }
 
 async fn confirm_disconnects(
@@ -98,8 +122,10 @@ async fn confirm_disconnects(
     client: &Client,
 ) -> Result<()> {
     let mut volumes = Vec::new();
-    for node in nodes.iter().filter(|node| node.role == NodeRole::Controller && !confirmation.yes) {
-        volumes.extend(client.check_stop(std::slice::from_ref(&node.name)).await?.tls_volumes);
+    let controllers = nodes.iter().filter(|node| node.role == NodeRole::Controller);
+    let names = Vec::from_iter(controllers.map(|node| node.name.clone()));
+    for names in names.chunks(MAX_NAMES_PER_REQUEST).filter(|_| !confirmation.yes) {
+        volumes.extend(client.check_stop(names).await?.tls_volumes);
     }
     let Some(first_volume) = volumes.first() else { return Ok(()) };
     confirmation.confirm(&format!(
@@ -135,7 +161,7 @@ fn confirm_few_replicas(
 
 async fn run_step(
     names: &[String],
-    healthy_ids: &BTreeSet<VolumeId>,
+    initial_state: &InitialState,
     timeout: Duration,
     client: &Client,
 ) -> Result<()> {
@@ -161,14 +187,30 @@ async fn run_step(
     }
     restarts.join_all().await.into_iter().try_for_each(|result| result.map(drop))?;
     wait_for_volumes(timeout, async || {
+        if wait_for_unhealthy_count(initial_state.unhealthy_count, client).await? == 0 {
+            return Ok(None);
+        }
         let mut volumes = client.list_all_volumes().await?.into_iter();
         let first = volumes.find(|volume| {
-            volume.state != VolumeState::Healthy && healthy_ids.contains(&volume.id)
+            volume.state != VolumeState::Healthy && initial_state.healthy_ids.contains(&volume.id)
         });
         Ok(first
             .map(|volume| format!("volume {}: {}", volume.name, format_optional(volume.reason))))
     })
     .await
+}
+
+/// Returns the number of volumes that are not healthy, once it is at most `max_count` or after [`MAX_STATUS_WAIT`].
+async fn wait_for_unhealthy_count(max_count: usize, client: &Client) -> Result<usize> {
+    let started_at = Instant::now();
+    loop {
+        let counts = client.get_status().await?.volumes;
+        let count = counts.degraded + counts.unavailable;
+        if count <= max_count || started_at.elapsed() >= MAX_STATUS_WAIT {
+            return Ok(count);
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
 }
 
 /// Returns once `find_obstacle` finds none.
@@ -184,4 +226,32 @@ async fn wait_for_volumes(
         tokio::time::sleep(POLL_INTERVAL).await;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    fn build_node(role: &str, index: usize, rack: Option<usize>) -> NodeInfo {
+        serde_json::from_value(json!({
+            "name": format!("{role}-{index}"), "role": role, "state": "up",
+            "address": "127.0.0.1:1", "pid": 1, "data_dir": "", "host": format!("host-{index}"),
+            "rack": rack.map(|rack| format!("rack-{rack}")), "volume_count": 0, "disks": [],
+        }))
+        .unwrap()
+    }
+
+    #[test]
+    fn failure_domains_limit_only_the_steps_of_replica_nodes() {
+        let replicas = (0..4).map(|index| build_node("replica", index, Some(index / 2)));
+        let racked = (0..4).map(|index| build_node("controller", index, Some(index / 2)));
+        let unracked = (4..404).map(|index| build_node("controller", index, None));
+        let nodes = Vec::from_iter(replicas.chain(racked).chain(unracked));
+        for (is_by_host, replica_lengths) in [(false, &[2, 2][..]), (true, &[1; 4])] {
+            let lengths = Vec::from_iter(plan_steps(&nodes, is_by_host).iter().map(Vec::len));
+            assert_eq!(lengths, [replica_lengths, &[2, 2], &[40; 10]].concat());
+        }
+    }
 }
