@@ -26,7 +26,7 @@ def read_json(path: Path) -> Any:
 
 
 def print_plan(options: argparse.Namespace) -> None:
-    """Each copy sends half of its bytes from each source to its target, without a controller between them."""
+    """Each copy sends half of its bytes from each source to its target, or to its controller and on."""
     volumes = {volume["name"]: volume for volume in read_json(options.volumes)}
     hosts = {node["name"]: node["host"] for node in read_json(options.nodes)}
     transfers = []
@@ -44,8 +44,10 @@ def print_plan(options: argparse.Namespace) -> None:
         ]
         sources = [node for node in members if node != target]
         data_bytes = volume["size_bytes"] // options.data_divisor
-        transfers += [[hosts[node], hosts[target], data_bytes // len(sources)] for node in sources]
-    print(json.dumps(transfers))
+        receiver = volume["controller"] if options.through_controllers else target
+        transfers += [[hosts[node], hosts[receiver], data_bytes // len(sources)] for node in sources]
+        transfers.append([hosts[receiver], hosts[target], data_bytes])
+    print(json.dumps([transfer for transfer in transfers if transfer[0] != transfer[1]]))
 
 
 def receive_transfer(connection: socket.socket) -> None:
@@ -104,6 +106,9 @@ def main() -> None:
     plan.add_argument("--since", type=float, required=True, help="Unix time of the loss")
     plan.add_argument(
         "--data-divisor", type=int, default=4096, help="a volume's size over its data"
+    )
+    plan.add_argument(
+        "--through-controllers", action="store_true", help="send each byte over two links"
     )
     transfer = commands.add_parser("transfer")
     transfer.set_defaults(run=run_transfers)
