@@ -376,9 +376,9 @@ impl Shared {
         Heartbeat {
             incarnation: self.registration.incarnation,
             sequence: outbox.sequence,
-            report: encoder.encode_report(outbox.report.clone(), &assignments.requested_copies),
             first_event_index: outbox.first_event_index,
             events: outbox.events.iter().take(MAX_HEARTBEAT_EVENTS).cloned().collect(),
+            ..encoder.encode_report(outbox.report.clone(), &assignments)
         }
     }
 

@@ -1,15 +1,10 @@
 //! What nodes know of the volumes' records. It exposes old metadata, and recovers it.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use pipevol_protocol::{DiskId, RecordCopy, RecordStamp, RecordVersion, VolumeId};
 use serde::{Deserialize, Serialize};
 
-use crate::NodeReport;
-
-/// Further copies wait until the manager has received these, and no longer asks for them.
-const MAX_REPORTED_DESCRIPTION_BYTES: usize = 2 << 20;
 /// Beyond this, the oldest markers of volumes that have left are dropped.
 pub const MAX_MARKER_COUNT: usize = 1024;
 
@@ -110,83 +105,5 @@ impl VolumeMarker {
                 ..build(EvidenceKind::Deletion, None)
             },
         }
-    }
-}
-
-/// Reduces the reports of one session to what the manager lacks.
-#[derive(Default)]
-pub struct ReportEncoder {
-    previous: Option<NodeReport>,
-}
-
-impl ReportEncoder {
-    /// Returns [`crate::Heartbeat::report`]. If that heartbeat fails, continue with a new encoder.
-    pub fn encode_report(
-        &mut self,
-        mut report: NodeReport,
-        requested_copies: &BTreeSet<VolumeId>,
-    ) -> Option<NodeReport> {
-        let controllers = report.volumes.values_mut().filter_map(|volume| volume.evidence.as_mut());
-        let markers = report.markers.iter_mut().flatten();
-        let mut description_bytes = 0;
-        // The request for a volume ends only with all its copies, so they are sent together.
-        let mut selected_volumes = BTreeSet::new();
-        for Evidence { volume, copy, .. } in
-            report.stores.iter_mut().chain(controllers).chain(markers)
-        {
-            if requested_copies.contains(volume)
-                && description_bytes <= MAX_REPORTED_DESCRIPTION_BYTES
-            {
-                selected_volumes.insert(*volume);
-            }
-            copy.take_if(|_| !selected_volumes.contains(volume));
-            description_bytes += copy.as_ref().map_or(0, |copy| copy.description.json.len());
-        }
-        if self.previous.as_ref() == Some(&report) {
-            return None;
-        }
-        let Some(previous) = self.previous.replace(report.clone()) else { return Some(report) };
-        if previous.revocations == report.revocations {
-            report.revocations.clear();
-        }
-        if previous.controller_serials == report.controller_serials {
-            report.controller_serials.clear();
-        }
-        if previous.controller_hosts == report.controller_hosts {
-            report.controller_hosts.clear();
-        }
-        if previous.export_names == report.export_names {
-            report.export_names = Default::default();
-        }
-        if previous.markers == report.markers {
-            report.markers = None;
-        }
-        Some(report)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn report_at_the_size_limit_has_every_copy_of_some_volume() {
-        let mut copy = RecordCopy::default();
-        copy.description.json = " ".repeat(MAX_REPORTED_DESCRIPTION_BYTES + 1);
-        let volumes = [VolumeId(1), VolumeId(2)];
-        let copy = Arc::new(copy);
-        let evidence = volumes
-            .map(|id| Evidence::from_copy(id, None, EvidenceKind::Store, Some(copy.clone())));
-        let report = NodeReport {
-            stores: evidence.to_vec(),
-            markers: Some(evidence.into()),
-            ..Default::default()
-        };
-        let report = ReportEncoder::default().encode_report(report, &volumes.into()).unwrap();
-        let entries = report.stores.iter().chain(report.markers.iter().flatten());
-        assert_eq!(
-            Vec::from_iter(entries.map(|entry| entry.copy.is_some())),
-            [true, false, true, false]
-        );
     }
 }

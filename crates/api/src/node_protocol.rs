@@ -1,5 +1,5 @@
-//! Messages between a node and the managers. Both directions carry complete state, never changes,
-//! so a lost or repeated message is harmless.
+//! Messages between a node and the managers. Assignments carry complete state, so a lost or repeated message
+//! is harmless. A heartbeat omits what the manager has acknowledged, and the one after a failure omits nothing.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use pipevol_protocol::{
     ClusterId, CommitOutcome, CommitRequest, DiskId, ExportId, FeatureLevel, Membership,
-    SnapshotId, StageReport, VerifyReport, View, VolumeId, VolumeSpec, VolumeStatus,
+    ProtocolVersion, SnapshotId, StageReport, VerifyReport, View, VolumeId, VolumeSpec,
+    VolumeStatus,
 };
 use serde::{Deserialize, Serialize};
 
@@ -53,6 +54,9 @@ pub struct Heartbeat {
     pub sequence: u64,
     /// Absent if it equals the last report that the manager acknowledged since the registration.
     pub report: Option<NodeReport>,
+    /// Takes the place of `report`, if [`Assignments::partial_report_version`] allows it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub partial_report: Option<crate::PartialReport>,
     /// The number of events of this incarnation that precede `events`.
     pub first_event_index: u64,
     pub events: Vec<NodeEvent>,
@@ -258,6 +262,8 @@ pub struct Assignments {
     pub faults: FaultSettings,
     /// From feature level 6 on.
     pub restart: Option<RestartOrder>,
+    /// The one encoding of a [`crate::PartialReport`] that the manager reads. Release 0.5.0 has none.
+    pub partial_report_version: Option<ProtocolVersion>,
 }
 
 /// An order to replace the process with the executable that is now at its path.

@@ -1,7 +1,7 @@
 //! What a node is told to do.
 
 use pipevol_api::{ApiError, Assignments, AssignmentsVersion, NodeIdentity, VolumeAssignment};
-use pipevol_protocol::{GroupStep, IntentAction, ReplicaSpec, View, VolumeSpec};
+use pipevol_protocol::{GroupStep, IntentAction, ProtocolVersion, ReplicaSpec, View, VolumeSpec};
 
 use super::backups::Backups;
 use super::cluster::Cluster;
@@ -83,6 +83,7 @@ pub fn get_assignments(
             .collect(),
         faults: node.record.faults,
         restart: super::nodes::find_restart_order(&cluster.term, node),
+        partial_report_version: Some(ProtocolVersion::LATEST),
     }))
 }
 

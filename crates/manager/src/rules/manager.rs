@@ -340,7 +340,7 @@ impl Manager {
         mut heartbeat: Heartbeat,
     ) -> Result<(), ApiError> {
         let job_reports =
-            heartbeat.report.as_mut().map(|report| std::mem::take(&mut report.backup_jobs));
+            heartbeat.get_report_mut().map(|report| std::mem::take(&mut report.backup_jobs));
         nodes::handle_heartbeat(&mut self.cluster, now, identity, heartbeat)?;
         self.snapshot_groups.advance_groups(&mut self.cluster, now);
         self.backups.handle_reports(

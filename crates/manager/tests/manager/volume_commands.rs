@@ -425,6 +425,7 @@ fn node_events_are_recorded_once_and_cannot_displace_or_forge_audit_events() {
             incarnation: node.registration.incarnation,
             sequence: 1000 + index,
             report: None,
+            partial_report: None,
             first_event_index: index / 2 * 200,
             events: events.clone(),
         };

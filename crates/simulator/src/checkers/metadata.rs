@@ -28,7 +28,7 @@ pub(crate) struct MetadataChecker {
 
 impl MetadataChecker {
     pub fn record_heartbeat(&mut self, heartbeat: &Heartbeat) {
-        let stores = heartbeat.report.iter().flat_map(|report| &report.stores);
+        let stores = heartbeat.get_report().into_iter().flat_map(|report| &report.stores);
         self.reported_stamps.extend(
             stores.filter_map(|store| Some(((store.volume, store.disk?), store.version.stamp))),
         );

@@ -1,6 +1,5 @@
 //! A node's connection to the manager: registration, heartbeats and assignments.
 
-use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
@@ -8,7 +7,7 @@ use pipevol_api::{
     Assignments, AssignmentsVersion, HEARTBEAT_INTERVAL, Heartbeat, NodeReport, Registration,
     ReportEncoder,
 };
-use pipevol_protocol::{ClusterId, FeatureLevel, PROTOCOL_VERSIONS, VolumeId};
+use pipevol_protocol::{ClusterId, FeatureLevel, PROTOCOL_VERSIONS};
 
 use crate::environment::{Environment, Turn};
 use crate::message::{Endpoint, Message, NodeId, Route};
@@ -24,7 +23,8 @@ pub(super) struct Agent {
     heartbeat_count: u64,
     next_send_at: Instant,
     applied_version: AssignmentsVersion,
-    requested_copies: BTreeSet<VolumeId>,
+    /// The fields of the latest assignments that the encoder reads.
+    report_settings: Assignments,
     encoder: ReportEncoder,
 }
 
@@ -60,7 +60,7 @@ impl Agent {
             heartbeat_count: 0,
             next_send_at: now,
             applied_version: AssignmentsVersion::default(),
-            requested_copies: BTreeSet::new(),
+            report_settings: Assignments::default(),
             encoder: ReportEncoder::default(),
         }
     }
@@ -77,7 +77,11 @@ impl Agent {
                 }
                 Message::Assignments(assignments) => {
                     self.applied_version = assignments.version;
-                    self.requested_copies.clone_from(&assignments.requested_copies);
+                    self.report_settings = Assignments {
+                        requested_copies: assignments.requested_copies.clone(),
+                        partial_report_version: assignments.partial_report_version,
+                        ..Assignments::default()
+                    };
                     self.next_send_at = self.next_send_at.min(now + URGENT_HEARTBEAT_DELAY);
                     latest = Some(*assignments);
                 }
@@ -123,9 +127,7 @@ impl Agent {
         Message::Heartbeat(Box::new(Heartbeat {
             incarnation: self.registration.incarnation,
             sequence: self.heartbeat_count,
-            report: self.encoder.encode_report(report, &self.requested_copies),
-            first_event_index: 0,
-            events: Vec::new(),
+            ..self.encoder.encode_report(report, &self.report_settings)
         }))
     }
 }

@@ -6,10 +6,10 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use pipevol_api::{
-    ApiError, DiskAddition, DiskFault, DiskReport, DuplicateDisk, ErrorCode, EventKind, Evidence,
-    EvidenceKind, ExportNames, FaultSettings, Heartbeat, MAX_EXPORT_NAMES_PER_NODE,
-    MAX_HEARTBEAT_EVENTS, NameOwners, NodeEvent, NodeIdentity, NodeReport, NodeRole, Registration,
-    RestartOrder, StoreLimit, validate_name,
+    ApiError, ChangedStatistics, DiskAddition, DiskFault, DiskReport, DuplicateDisk, ErrorCode,
+    EventKind, Evidence, EvidenceKind, ExportNames, FaultSettings, Heartbeat,
+    MAX_EXPORT_NAMES_PER_NODE, MAX_HEARTBEAT_EVENTS, NameOwners, NodeEvent, NodeIdentity,
+    NodeReport, NodeRole, PartialReport, Registration, RestartOrder, StoreLimit, validate_name,
 };
 use pipevol_protocol::{DiskId, StageReport, VolumeEventKind, VolumeId, define_counter};
 
@@ -21,7 +21,7 @@ use super::versions::check_version;
 use super::{Nodes, list_node_volumes};
 use crate::rules::cluster::Cluster;
 use crate::rules::records::{NodeMode, NodeRecord};
-use crate::rules::recovery::{self, Recovery};
+use crate::rules::recovery::{self, Recovery, ReportedEvidence};
 use crate::rules::term::Term;
 use crate::rules::{placement, volumes, warm_up};
 
@@ -174,7 +174,7 @@ pub fn handle_heartbeat(
     identity: &NodeIdentity,
     mut heartbeat: Heartbeat,
 ) -> Result<(), ApiError> {
-    if let Some(report) = &mut heartbeat.report {
+    if let Some(report) = heartbeat.get_report_mut() {
         restore_revocations(cluster, now, std::mem::take(&mut report.revocations));
     }
     cluster.nodes.get_session_id(identity)?;
@@ -191,14 +191,15 @@ pub fn handle_heartbeat(
         return Ok(());
     }
     (session.heard_at, session.sequence) = (now, heartbeat.sequence);
-    match (heartbeat.report, session.conflicting_disks.clone()) {
-        (Some(report), _) if !session.has_reported => {
+    if let Some(report) = heartbeat.report {
+        if !session.has_reported {
             check_version(cluster, now, name, &report)?;
-            apply_report(cluster, now, identity, report);
         }
-        (Some(report), _) => apply_report(cluster, now, identity, report),
-        (None, Some(disks)) => reapply_disk_reports(cluster, now, name, disks),
-        (None, None) => {}
+        apply_report(cluster, now, identity, report, None);
+    } else if let Some(PartialReport { report, statistics }) = heartbeat.partial_report {
+        apply_report(cluster, now, identity, *report, Some(statistics));
+    } else if let Some(disks) = session.conflicting_disks.clone() {
+        reapply_disk_reports(cluster, now, name, disks);
     }
     record_node_events(cluster, now, name, heartbeat.first_event_index, heartbeat.events);
     Ok(())
@@ -390,11 +391,13 @@ fn store_registration(
     }
 }
 
+/// With `statistics`, the report is that of a [`PartialReport`].
 fn apply_report(
     cluster: &mut Cluster,
     now: Instant,
     identity: &NodeIdentity,
     mut report: NodeReport,
+    mut statistics: Option<ChangedStatistics>,
 ) {
     let name = &identity.name;
     sanitize_disk_errors(&mut report);
@@ -405,7 +408,9 @@ fn apply_report(
     node.certificate_expires_at_ms = report.certificate_expires_at_ms;
     let session = node.session.as_mut().expect("a heartbeat has a session");
     session.applied_counter = applied_counter;
-    session.stages = report.stages;
+    let stages = statistics.as_mut().map_or(Some(report.stages), |changed| changed.stages.take());
+    stages.into_iter().for_each(|stages| session.stages = stages);
+    let is_partial = statistics.is_some();
     session.restart_refusal = report.restart_refusal;
     session.restart_refusal.iter_mut().for_each(|(_, cause)| sanitize_message(cause));
     session.has_inspected_stores = !report.is_inspecting_stores;
@@ -431,8 +436,18 @@ fn apply_report(
         NodeRole::Controller => {
             volumes::merge_export_names(cluster, name, report.export_names);
             let evidence = report.volumes.values_mut().filter_map(|volume| volume.evidence.take());
-            recovery::apply_evidence(cluster, now, name, evidence.collect(), report.markers);
-            volumes::apply_volume_reports(cluster, now, name, report.volumes);
+            let evidence = ReportedEvidence {
+                current: evidence.collect(),
+                is_partial,
+                markers: report.markers,
+            };
+            recovery::apply_evidence(cluster, now, name, evidence);
+            match statistics {
+                Some(ChangedStatistics { volumes: counters, .. }) => {
+                    volumes::amend_volume_reports(cluster, now, name, report.volumes, counters)
+                }
+                None => volumes::apply_volume_reports(cluster, now, name, report.volumes),
+            }
             volumes::apply_migration_reports(cluster, now, name, report.migrations);
             volumes::return_to_export_node(cluster, now, name);
             volumes::confirm_closed_exports(cluster, name);
@@ -452,7 +467,9 @@ fn apply_report(
             );
             track_disk_changes(cluster, name, &mut report.disks);
             apply_disk_reports(cluster, now, name, report.disks);
-            recovery::apply_evidence(cluster, now, name, report.stores, report.markers);
+            let evidence =
+                ReportedEvidence { current: report.stores, is_partial, markers: report.markers };
+            recovery::apply_evidence(cluster, now, name, evidence);
         }
         NodeRole::Manager => {}
     }
@@ -516,8 +533,11 @@ fn sanitize_disk_errors(report: &mut NodeReport) {
 
 fn validate_heartbeat(heartbeat: &Heartbeat, role: NodeRole) -> Result<(), ApiError> {
     require_at_most("events", heartbeat.events.len(), MAX_HEARTBEAT_EVENTS)?;
+    if let Some(PartialReport { statistics, .. }) = &heartbeat.partial_report {
+        require_at_most("stages", statistics.stages.as_ref().map_or(0, Vec::len), MAX_STAGE_COUNT)?;
+    }
     let Some(report @ NodeReport { disks, stores, volumes, markers, stages, .. }) =
-        &heartbeat.report
+        heartbeat.get_report()
     else {
         return Ok(());
     };

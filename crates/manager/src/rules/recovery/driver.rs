@@ -4,14 +4,14 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use pipevol_api::{
-    ApiError, ErrorCode, Event, EventKind, Evidence, RecoverRequest, RecoveryAction, RecoveryPlan,
+    ApiError, ErrorCode, Event, EventKind, RecoverRequest, RecoveryAction, RecoveryPlan,
 };
 use pipevol_protocol::{CommitOutcome, CommitRequest, VolumeId};
 
-use super::Diagnosis;
 use super::controllers::require_reporting_controllers;
 use super::names::Renamings;
 use super::rewrite::{Rewrite, RewriteOptions};
+use super::{Diagnosis, ReportedEvidence};
 use crate::rules::cluster::Cluster;
 use crate::rules::{nodes, volumes};
 
@@ -113,19 +113,12 @@ pub fn commit_during_recovery(
 }
 
 /// `markers` is absent if they have not changed.
-pub fn apply_evidence(
-    cluster: &mut Cluster,
-    now: Instant,
-    name: &str,
-    current: Vec<Evidence>,
-    markers: Option<Vec<Evidence>>,
-) {
+pub fn apply_evidence(cluster: &mut Cluster, now: Instant, name: &str, evidence: ReportedEvidence) {
     let changed_volumes = cluster.recovery.evidence.update_node(
         cluster.term.get_record_key(),
         &cluster.volumes,
         name,
-        current,
-        markers,
+        evidence,
     );
     cluster.recovery.changed_volumes.extend(changed_volumes);
     advance_recovery(cluster, now, false);

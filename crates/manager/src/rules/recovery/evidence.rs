@@ -12,6 +12,17 @@ use crate::rules::volumes::Volumes;
 
 /// Bounds the memory that one node's report can take.
 const MAX_DESCRIPTION_BYTES_PER_NODE: usize = 64 << 20;
+/// Twice what one report may have.
+const MAX_CLAIM_COUNT: usize = 1 << 18;
+
+pub struct ReportedEvidence {
+    /// From the node's stores and running controllers.
+    pub current: Vec<Evidence>,
+    /// `current` has only the entries that have changed.
+    pub is_partial: bool,
+    /// Absent if they have not changed.
+    pub markers: Option<Vec<Evidence>>,
+}
 
 /// Evidence whose copy, if it has one, is from a manager.
 pub(super) struct Claim {
@@ -159,13 +170,14 @@ impl EvidenceTable {
         key: &RecordKey,
         volumes: &Volumes,
         name: &str,
-        current: Vec<Evidence>,
-        markers: Option<Vec<Evidence>>,
+        ReportedEvidence { current, is_partial, markers }: ReportedEvidence,
     ) -> Vec<VolumeId> {
         let node = self.nodes.entry(name.into()).or_default();
-        let mut changed_volumes = replace_claims(key, volumes, name, &mut node.current, current);
+        let mut changed_volumes =
+            replace_claims(key, volumes, name, &mut node.current, current, is_partial);
         if let Some(markers) = markers {
-            changed_volumes.extend(replace_claims(key, volumes, name, &mut node.markers, markers));
+            let claims = &mut node.markers;
+            changed_volumes.extend(replace_claims(key, volumes, name, claims, markers, false));
         }
         for &id in &changed_volumes {
             if node.iter_claims(id).next().is_some() {
@@ -254,17 +266,28 @@ impl EvidenceTable {
     }
 }
 
-/// Returns the volumes whose claims have changed.
+/// Returns the volumes whose claims have changed. With `is_partial`, only the claims that `entries` has are replaced.
 fn replace_claims(
     record_key: &RecordKey,
     volumes: &Volumes,
     name: &str,
     claims: &mut Claims,
-    entries: Vec<Evidence>,
+    mut entries: Vec<Evidence>,
+    is_partial: bool,
 ) -> Vec<VolumeId> {
-    let mut previous_claims = std::mem::take(claims);
-    let copies = previous_claims.values().filter_map(|claim| claim.evidence.copy.as_ref());
+    if is_partial && entries.is_empty() {
+        return Vec::new();
+    }
+    let copies = claims.values().filter_map(|claim| claim.evidence.copy.as_ref());
     let description_bytes: usize = copies.map(|copy| copy.description.json.len()).sum();
+    let mut previous_claims = if is_partial {
+        // Otherwise successive reports could add claims without a bound.
+        entries.truncate(MAX_CLAIM_COUNT.saturating_sub(claims.len()));
+        let keys = entries.iter().map(|evidence| (evidence.volume, evidence.disk));
+        keys.filter_map(|key| claims.remove_entry(&key)).collect()
+    } else {
+        std::mem::take(claims)
+    };
     let mut changed_volumes = Vec::new();
     for evidence in entries {
         let key @ (id, _) = (evidence.volume, evidence.disk);

@@ -29,6 +29,7 @@ pub use self::driver::{
     advance_recovery, apply_evidence, cancel_recovery, commit_during_recovery, get_recovery_plan,
     recover_metadata,
 };
+pub use self::evidence::ReportedEvidence;
 use self::evidence::{Claim, EvidenceTable};
 pub use self::guards::{require_known_names, require_recovered, validate_backup};
 pub use self::names::Renaming;

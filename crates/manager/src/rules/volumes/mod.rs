@@ -58,7 +58,7 @@ pub use self::replacement::{discard_old_record, rename_volume};
 pub use self::replicas::{
     add_replica, clear_queued_flag, forget_former_disk, remove_replica, set_moving_replica,
 };
-pub use self::reports::apply_volume_reports;
+pub use self::reports::{amend_volume_reports, apply_volume_reports};
 pub use self::retention::describe_retained_drain;
 pub use self::salvage::{add_salvage_candidate, start_salvage};
 pub use self::snapshots::{

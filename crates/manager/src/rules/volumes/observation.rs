@@ -6,7 +6,7 @@ use pipevol_api::{IoCounters, IoRates, VolumeReport};
 use pipevol_protocol::{DiskId, ReplicaLatencies};
 
 const MIN_RATE_INTERVAL: Duration = Duration::from_millis(900);
-/// A node sends no report while its counters are constant, so older rates mean an idle volume.
+/// A node omits a volume while its counters are constant, so older rates mean an idle volume.
 const MAX_RATE_AGE: Duration = Duration::from_millis(2500);
 
 pub struct Observation {
@@ -32,31 +32,37 @@ impl Activity {
 
 impl Observation {
     pub fn new(now: Instant, previous: Option<Self>, report: VolumeReport) -> Self {
-        let replicas = report.status.replicas.iter();
-        let latencies = replicas.map(|replica| (replica.disk, replica.statistics.latencies));
-        let activity = match previous {
-            Some(previous) if now - previous.sampled_at < MIN_RATE_INTERVAL => {
-                return Self { report, ..previous };
-            }
-            Some(Self { sampled_at, sampled_counters, sampled_latencies, .. }) => {
-                let subtract_sample = |(disk, total): (DiskId, ReplicaLatencies)| {
-                    let earlier = find_latencies(&sampled_latencies, disk);
-                    (disk, total.combine_with(earlier, u64::saturating_sub))
-                };
-                Activity {
-                    rates: report.counters.compute_rates(&sampled_counters, now - sampled_at),
-                    latencies: latencies.clone().map(subtract_sample).collect(),
-                }
-            }
-            None => Activity::default(),
+        let Some(previous) = previous else {
+            return Self {
+                sampled_at: now,
+                sampled_counters: report.counters.clone(),
+                sampled_latencies: iter_latencies(&report).collect(),
+                activity: Activity::default(),
+                report,
+            };
         };
-        Self {
-            sampled_at: now,
-            sampled_counters: report.counters.clone(),
-            sampled_latencies: latencies.collect(),
-            activity,
-            report,
+        let mut observation = Self { report, ..previous };
+        observation.sample_counters(now);
+        observation
+    }
+
+    /// Call this after the report has changed.
+    pub fn sample_counters(&mut self, now: Instant) {
+        let interval = now - self.sampled_at;
+        if interval < MIN_RATE_INTERVAL {
+            return;
         }
+        let subtract_sample = |(disk, total): (DiskId, ReplicaLatencies)| {
+            let earlier = find_latencies(&self.sampled_latencies, disk);
+            (disk, total.combine_with(earlier, u64::saturating_sub))
+        };
+        self.activity = Activity {
+            rates: self.report.counters.compute_rates(&self.sampled_counters, interval),
+            latencies: iter_latencies(&self.report).map(subtract_sample).collect(),
+        };
+        self.sampled_at = now;
+        self.sampled_counters = self.report.counters.clone();
+        self.sampled_latencies = iter_latencies(&self.report).collect();
     }
 
     pub fn get_recent_activity(&self, now: Instant) -> Option<&Activity> {
@@ -66,4 +72,8 @@ impl Observation {
 
 fn find_latencies(entries: &[(DiskId, ReplicaLatencies)], disk: DiskId) -> ReplicaLatencies {
     entries.iter().find(|entry| entry.0 == disk).map(|entry| entry.1).unwrap_or_default()
+}
+
+fn iter_latencies(report: &VolumeReport) -> impl Iterator<Item = (DiskId, ReplicaLatencies)> {
+    report.status.replicas.iter().map(|replica| (replica.disk, replica.statistics.latencies))
 }

@@ -43,11 +43,9 @@ impl Fleet {
             let heartbeat = Heartbeat {
                 incarnation: node.registration.incarnation,
                 sequence: self.step_count,
-                report: report.and_then(|report| {
-                    node.encoder.encode_report(report, &node.assignments.requested_copies)
-                }),
-                first_event_index: 0,
-                events: Vec::new(),
+                ..report.map_or_else(Heartbeat::default, |report| {
+                    node.encoder.encode_report(report, &node.assignments)
+                })
             };
             node.has_changed =
                 self.manager.handle_heartbeat(self.now, &node.identity, heartbeat).is_err();
