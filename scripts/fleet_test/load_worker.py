@@ -74,6 +74,9 @@ class LoadWorker:
         for tenant in self._tenants.values():
             self._schedule_request(tenant)
 
+    def stop_load(self):
+        self._schedule.clear()
+
     def run_sequences(self, sequence_name, names, max_concurrency):
         """Returns the monotonic time at which each named, connected tenant finished."""
         waiting = deque(tenant for name, tenant in self._tenants.items() if name in names)

@@ -14,6 +14,7 @@ LIST_REPEAT_COUNT = 3
 OUTAGE_DURATION_S = 6
 # A volume that was written commits its position within this time.
 WATERMARK_INTERVAL_S = 30
+MAX_IDLE_DURATION_S = 10
 
 
 @contextlib.contextmanager
@@ -62,6 +63,17 @@ def measure_steady_state(fleet, metrics):
     metrics["volume_list_median_s"] = statistics.median(durations_s)
     metrics["volume_list_max_s"] = max(durations_s)
     metrics["metrics_scrape_s"] = measure_duration(fleet.api.get_metrics_text)
+
+
+def measure_idle_state(fleet, metrics):
+    """Tenants stay connected and send nothing. The last watermark commits precede the interval."""
+    fleet.load.call_workers("stop_load")
+    try:
+        time.sleep(WATERMARK_INTERVAL_S + 2)
+        with measure_managers(fleet, metrics):
+            time.sleep(min(fleet.options.duration, MAX_IDLE_DURATION_S))
+    finally:
+        fleet.load.call_workers("start_load")
 
 
 def restart_cluster(fleet, metrics):
@@ -176,6 +188,7 @@ def read_all_blocks(fleet, _metrics):
 PHASES = {
     "start": start_fleet,
     "steady-state": measure_steady_state,
+    "idle": measure_idle_state,
     "restart": restart_cluster,
     "kill-node": kill_replica_node,
     "kill-rack": kill_rack,
