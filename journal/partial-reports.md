@@ -1,0 +1,3 @@
+# A heartbeat carries what has changed
+
+Being measured.
