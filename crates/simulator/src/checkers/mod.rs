@@ -28,9 +28,9 @@ use std::collections::BTreeMap;
 use pipevol_api::{Assignments, RecoveryPlan};
 use pipevol_checker::{OperationId, Request};
 use pipevol_protocol::{
-    CatalogChange, Checksum, Content, DiskId, ExportId, IntentAction, Membership, Mutation,
-    Operation, OperationResult, OwnerId, Response, ShardKey, SnapshotId, StoreRequest, View,
-    VolumeId, VolumeSpec,
+    CatalogChange, Checksum, Content, DiskId, ExportId, Membership, Mutation, Operation,
+    OperationResult, OwnerId, Response, ShardKey, SnapshotId, StoreRequest, View, VolumeId,
+    VolumeSpec,
 };
 use rand::Rng;
 
@@ -162,7 +162,6 @@ impl Checkers {
 
     pub fn register_clone(&mut self, source: VolumeId, id: VolumeId) {
         self.register_volume(id, self.observations.get_shard_count(source));
-        self.unreadable.register_clone(source, id);
         self.losses.register_clone(source, id);
     }
 
@@ -171,15 +170,11 @@ impl Checkers {
         if !self.observations.is_registered(spec.id) {
             self.register_volume(spec.id, spec.shard_count);
         }
-        if let Some(IntentAction::Seed { volume, .. }) = spec.intent.map(|intent| intent.action) {
-            self.unreadable.seed_sources.insert((volume, spec.id));
-        }
         let clone = spec.intent.and_then(|intent| intent.action.get_clone());
         if let Some(id) = clone.filter(|id| !self.observations.is_registered(*id)) {
             self.register_clone(spec.id, id);
         } else if let Some(id) = clone.filter(|_| is_base_volume(spec.id)) {
             // The request has named a snapshot as its source.
-            self.unreadable.register_clone(spec.id, id);
             self.losses.register_clone(spec.id, id);
         }
     }

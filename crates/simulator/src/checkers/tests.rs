@@ -9,8 +9,8 @@ use pipevol_manager::rules::VolumeAction;
 use pipevol_protocol::{
     BLOCK_SIZE, BlockData, BlockRun, Checksum, Continuity, DiskId, LostRange, OpenRequest,
     OpenedShard, Operation, OperationError, Output, OwnerId, Position, ProtocolVersion,
-    Request as LinkRequest, Response, ScanEntry, Sequence, ShardIndex, ShardKey, ShardState,
-    StoreReply, StoreResponse, Tag, View, VolumeId,
+    RepairToken, Request as LinkRequest, Response, ScanEntry, Sequence, ShardIndex, ShardKey,
+    ShardState, SnapshotId, StoreReply, StoreRequest, StoreResponse, Tag, View, VolumeId,
 };
 use pipevol_store::StoreTuning;
 use pipevol_store::disk::{FileId, FileKind};
@@ -21,7 +21,9 @@ use super::erasure::{LostMark, check_departure, check_lost_mark};
 use super::identity::check_reported_damage;
 use super::loss_model::Loss;
 use super::progress::{check_reads_from_full_disks, forget_lost_objects};
-use super::{CheckResult, CheckerKind, DiskFault, InspectedHost, Inspector, Invocation, LinkKey};
+use super::{
+    CheckResult, CheckerKind, Checkers, DiskFault, InspectedHost, Inspector, Invocation, LinkKey,
+};
 use crate::{
     AdminRequest, ClusterConfig, Damage, DiskImage, NodeId, Simulation, VolumeConfig,
     WorkloadConfig,
@@ -197,6 +199,43 @@ fn damaged_index_excuses_only_the_range_that_its_store_has_reported() -> CheckRe
         [true, false, false]
     );
     assert!(!unreadable.has_lost_index_page(ShardKey { shard: ShardIndex(1), ..KEY }, 0));
+    Ok(())
+}
+
+#[test]
+fn mark_of_a_base_excuses_only_its_own_seed_of_a_clone_that_has_lost_the_block() -> CheckResult {
+    let base = ShardKey { volume: VolumeId(2), ..KEY };
+    // Block 0 is marked before the seed is created, and block 1 afterwards.
+    for (block, read_index, has_own_loss, expected) in
+        [(0, 0, true, true), (1, 0, true, false), (0, 1, true, false), (0, 0, false, false)]
+    {
+        let mut simulation = start_volume()?;
+        let disks = REPLICAS.map(|node| simulation.cluster.get_disk(node).id);
+        let epoch = simulation.cluster.get_membership(VOLUME).epoch;
+        let Checkers { now, observations, losses, unreadable, .. } =
+            simulation.cluster.get_checkers();
+        let build_mark = |block| {
+            let range = LostRange { blocks: block..block + 1, ..Default::default() };
+            StoreRequest::SetLostRange { tag: Tag(0), token: RepairToken(0), range, is_lost: true }
+        };
+        let seed_lineage = Some(Box::default());
+        let seed = StoreRequest::CloneHead { tag: Tag(0), volume: VOLUME, seed_lineage };
+        for request in [build_mark(0), seed, build_mark(1)] {
+            let link = LinkKey { disk: disks[0], key: base, epoch, connection: 0 };
+            unreadable.record_request(*now, observations, link, &LinkRequest::Store(request));
+        }
+        let own_loss = has_own_loss.then_some((disks[2], BlockRun::Absent(1)));
+        for (disk, run) in own_loss.into_iter().chain([(disks[read_index], BlockRun::Lost(1))]) {
+            let (link, tag) = (LinkKey { disk, key: KEY, epoch, connection: 0 }, Tag(0));
+            let view = View::Snapshot(SnapshotId(1));
+            let read = StoreRequest::Read { tag, view, range: block..block + 1 };
+            unreadable.record_request(*now, observations, link, &LinkRequest::Store(read));
+            let reply = StoreResponse::Reply { tag, reply: StoreReply::Blocks([run].into()) };
+            unreadable.record_response(*now, observations, losses, link, &Response::Store(reply));
+        }
+        let is_excused = unreadable.has_failed(KEY, block, disks[read_index], *now);
+        assert_eq!(is_excused, expected, "{:?}", (block, read_index, has_own_loss));
+    }
     Ok(())
 }
 

@@ -33,9 +33,10 @@ pub(crate) struct UnreadableBlocks {
     /// The checksums that the slots had before a fault changed them.
     damaged_slots: Vec<(DiskId, Checksum)>,
     pub marked_replicas: BTreeSet<(VolumeId, DiskId)>,
-    clone_sources: BTreeMap<VolumeId, VolumeId>,
-    /// Each volume with a base volume that has seeded one of its replicas.
-    pub seed_sources: BTreeSet<(VolumeId, VolumeId)>,
+    /// The blocks that the source of a clone had marked as lost when it was cloned.
+    cloned_marks: BTreeMap<ShardKey, Vec<BlockRange>>,
+    /// The blocks that a base had marked as lost when it created the seed on this disk.
+    seeded_marks: BTreeMap<(ShardKey, DiskId), Vec<BlockRange>>,
 }
 
 /// Yields the run of each block, and the block's index within it.
@@ -44,10 +45,6 @@ pub(super) fn iter_blocks(runs: &[BlockRun]) -> impl Iterator<Item = (&BlockRun,
 }
 
 impl UnreadableBlocks {
-    pub fn register_clone(&mut self, source: VolumeId, clone: VolumeId) {
-        self.clone_sources.insert(clone, source);
-    }
-
     /// A fault has changed a segment on `disk` from `old_bytes` to `new_bytes`.
     pub fn record_segment_damage(&mut self, disk: DiskId, old_bytes: &[u8], new_bytes: &[u8]) {
         let mut new_slots = new_bytes.chunks(BLOCK_SIZE);
@@ -82,20 +79,31 @@ impl UnreadableBlocks {
         self.failure_times.get(&(key, block, disk)) >= Some(&since)
     }
 
-    /// A mark that a clone or a seed inherits precedes all of the clone's mutations.
-    fn find_mark(&self, key: ShardKey, block: BlockIndex) -> Option<Position> {
-        let find_own_mark = |volume| {
-            let mut marks = self.marks.get(&ShardKey { volume, ..key })?.iter();
-            marks.rfind(|(blocks, _)| blocks.contains(&block)).map(|(_, position)| *position)
+    fn iter_marks(&self, key: ShardKey, disk: DiskId) -> impl Iterator<Item = &BlockRange> {
+        let own = self.marks.get(&key).into_iter().flatten().map(|(blocks, _)| blocks);
+        let inherited = [self.cloned_marks.get(&key), self.seeded_marks.get(&(key, disk))];
+        own.chain(inherited.into_iter().flatten().flatten())
+    }
+
+    /// An inherited mark precedes all of the clone's mutations. A rebuild must replace a seed's mark unless the
+    /// clone has lost that block too, so that one counts only together with the clone's own loss.
+    fn find_mark(&self, key: ShardKey, disk: DiskId, block: BlockIndex) -> Option<Position> {
+        let has_block = |marks: Option<&Vec<BlockRange>>| {
+            marks.into_iter().flatten().any(|blocks| blocks.contains(&block))
         };
-        find_own_mark(key.volume).or_else(|| {
-            let mut bases = self.seed_sources.iter().filter(|(volume, _)| *volume == key.volume);
-            let inherited = bases.find_map(|(_, base)| find_own_mark(*base)).or_else(|| {
-                let source = ShardKey { volume: *self.clone_sources.get(&key.volume)?, ..key };
-                self.find_mark(source, block)
-            });
-            inherited.map(|_| Position::default())
-        })
+        let is_inherited = has_block(self.cloned_marks.get(&key))
+            || (has_block(self.seeded_marks.get(&(key, disk)))
+                && self.has_own_loss(key, disk, block));
+        let mut marks = self.marks.get(&key).into_iter().flatten();
+        let own_mark = marks.rfind(|(blocks, _)| blocks.contains(&block));
+        own_mark.map(|(_, position)| *position).or(is_inherited.then(Position::default))
+    }
+
+    /// Whether a replica on another disk than `seed_disk` has reported `block` as damaged or lost.
+    fn has_own_loss(&self, key: ShardKey, seed_disk: DiskId, block: BlockIndex) -> bool {
+        let stores = (key, block, DiskId(0))..=(key, block, DiskId(u128::MAX));
+        self.has_lost_index_page(key, block)
+            || self.unrepaired_blocks.range(stores).any(|(_, _, disk)| *disk != seed_disk)
     }
 
     pub(super) fn record_request(
@@ -139,6 +147,16 @@ impl UnreadableBlocks {
             StoreRequest::SetLostRange { range, is_lost: true, .. } => {
                 self.marks.entry(key).or_default().push((range.blocks.clone(), held));
             }
+            StoreRequest::CloneHead { volume, seed_lineage: Some(_), .. } => {
+                let marks = Vec::from_iter(self.iter_marks(key, link.disk).cloned());
+                let seed = (ShardKey { volume: *volume, ..key }, link.disk);
+                self.seeded_marks.entry(seed).or_default().extend(marks);
+            }
+            StoreRequest::Clone { volume, .. } | StoreRequest::CloneHead { volume, .. } => {
+                let marks = Vec::from_iter(self.iter_marks(key, link.disk).cloned());
+                let clone = ShardKey { volume: *volume, ..key };
+                self.cloned_marks.entry(clone).or_default().extend(marks);
+            }
             _ => {}
         }
     }
@@ -172,11 +190,13 @@ impl UnreadableBlocks {
                 BlockRun::Absent(_) => true,
                 BlockRun::LostData(_) => panic!("BlockRun::LostData is valid only in a repair"),
                 BlockRun::Lost(_) if has_unreadable_index => true,
-                BlockRun::Lost(_) => self.find_mark(link.key, block).is_some_and(|mark| {
-                    !read
-                        .head_position
-                        .is_some_and(|held| is_rewritten(observations, link.key, block, mark, held))
-                }),
+                BlockRun::Lost(_) => {
+                    self.find_mark(link.key, link.disk, block).is_some_and(|mark| {
+                        !read.head_position.is_some_and(|held| {
+                            is_rewritten(observations, link.key, block, mark, held)
+                        })
+                    })
+                }
             };
             if has_failed {
                 self.failure_times.insert((link.key, block, link.disk), now);
