@@ -20,6 +20,9 @@ members cannot read.
 **Test.** `takeover_serves_from_one_member_if_each_has_blocks_that_the_other_cannot_read` failed without the fix. With the two
 disks exchanged it passed, because the tie then favours the right member.
 
+That test later failed for 7 of 40 seeds, with a healthy volume. The test was wrong. It paused the manager, so the dead controller's proposal to evict the paused member could reach the next manager before the takeover, as the trace of seed 4 shows.
+The takeover then had one member, and never met the case. The test now kills the manager. It passes 40 of 40 seeds, runs 12, and still fails without the fix.
+
 **Cost.** The volume serves from one copy until a replacement is built or an operator acts.
 
 ## What remains

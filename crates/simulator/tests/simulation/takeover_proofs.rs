@@ -130,7 +130,11 @@ pub fn list_slots(simulation: &Simulation, node: NodeId) -> BTreeSet<Vec<u8>> {
 
 #[test]
 fn takeover_serves_from_one_member_if_each_has_blocks_that_the_other_cannot_read() -> CheckResult {
-    let config = ClusterConfig { replica_node_count: 2, ..build_in_place_config(0) };
+    (0..12).try_for_each(check_takeover_with_damage_on_both_members)
+}
+
+fn check_takeover_with_damage_on_both_members(seed: u64) -> CheckResult {
+    let config = ClusterConfig { replica_node_count: 2, ..build_in_place_config(seed) };
     let volume = VolumeConfig { replica_count: 2, shard_count: 2, ..Default::default() };
     let mut simulation = start_empty_volume(config, volume)?;
     simulation.cluster.set_errors_forbidden(false);
@@ -138,8 +142,9 @@ fn takeover_serves_from_one_member_if_each_has_blocks_that_the_other_cannot_read
     let intact_block = STRIPE_BYTES / BLOCK_BYTES;
     let expected = simulation.read_block(intact_block)?;
     simulation.run_for(60 * SECOND)?;
-    // Only replica 1 gets the next two writes, and the first one becomes unreadable.
-    simulation.cluster.pause_node(NodeId::Manager);
+    // Only replica 1 gets the next two writes, and the first one becomes unreadable. A paused manager's successor
+    // could still receive the eviction of replica 0.
+    simulation.cluster.kill_node(NodeId::Manager)?;
     simulation.cluster.pause_node(REPLICAS[0]);
     let old_slots = list_slots(&simulation, REPLICAS[1]);
     simulation.submit_request(build_write(0));
