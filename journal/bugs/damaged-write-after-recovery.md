@@ -47,8 +47,22 @@ The model's large suite passes with the barrier, and its largest case has 30.7 m
 
 **Cost.** An eviction with writes in flight takes one more round trip to the members, and a takeover after a recovery one more commit.
 
+## Beside a member that has lost power
+
+The read still failed if a third member had lost power, as in seeds 987381365862 of 3baa031 and 525453230784 of f90d4597, whose replay shows it. This entry said that `EIO` was the only safe answer, because that member may have been the only one
+left, and an old image of its disk looks like its power loss. That asked for more than the guarantees give: if it was the only member and is an old image across a reboot, every other block returns old data anyway.
+
+**Fix.** The takeover computes a bound on the flushed writes of each shard. Under the recovered healthy set, each member with a proof has them all, so the lowest of those ranks is a bound. A later healthy set can consist only of members without a proof,
+and the highest of those has kept its flushed writes. A member that reaches both may replace a source with an unreadable block. The export still fails, since unflushed writes may be lost. There is no bound if a member is rolled back, empty or
+below its watermark, or if another replica may have joined.
+
+The takeover keeps the bound in memory, because its own reconciliation replaces the record copies that prove it. Removing the proven members from `awaited_replicas` would outlast a crash, but the selection, and every controller of 0.5.0, would take their continuity
+as a proof against the other members too.
+
+**Tests.** `takeover_after_a_recovery_and_a_power_loss_discards_a_damaged_unacknowledged_write` was an expected failure. It now also compares the block, and fails without the bound. Seed 525453230784 passes.
+`flush_bound_covers_each_member_that_may_have_served_alone` has the cases without a bound. The model has no damaged blocks, so it does not check this rule.
+
 ## What remains
 
-The read still fails if a member has also lost power, or if 0.5.0 served the last epoch. That member may have been the only one left, and have acknowledged a flush of the write. An old image of its disk
-would then look the same as its power loss, so `EIO` is the only safe answer. No data is overwritten: a member that has an older version of the block is evicted and kept.
-Seed 987381365862 of 3baa031 met this, and `takeover_after_a_recovery_and_a_power_loss_discards_a_damaged_unacknowledged_write` is expected to fail.
+The read still fails if the controller also restarts during that takeover, or if 0.5.0 served the last epoch. No data is overwritten: a member that has an older version of the block is evicted and kept.
+`second_takeover_after_a_recovery_and_a_power_loss_discards_a_damaged_unacknowledged_write` is expected to fail.

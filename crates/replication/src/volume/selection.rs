@@ -242,13 +242,8 @@ pub(super) fn has_unproven_successor(replicas: &[ObservedReplica], members: &[Di
     })
 }
 
-/// Whether the replicas prove that the healthy set of a recovered `membership` is the last one under which a
-/// write was acknowledged. Each member of a later one would have held its record, and none has lost anything.
-pub(super) fn is_recovered_set_current(
-    replicas: &[ObservedReplica],
-    membership: &Membership,
-) -> bool {
-    let Membership { healthy_set, watermarks, may_lack_writes, .. } = membership;
+/// Whether `member` would hold the record of any later membership under which it has acknowledged a write.
+fn knows_last_membership(member: &ObservedReplica, watermarks: &[Position]) -> bool {
     let is_proven = |(store, watermark): (&Option<OpenedSummary>, &Position)| {
         store.is_some_and(|store| {
             let [_, record_stamp] = store.known_stamps;
@@ -258,16 +253,47 @@ pub(super) fn is_recovered_set_current(
                 && is_current(&store, Some(watermark))
         })
     };
+    member.stores.as_ref().is_some_and(|stores| stores.iter().zip(watermarks).all(is_proven))
+}
+
+/// Whether only members of a recovered `membership` can have acknowledged writes, and none has been confirmed since.
+fn can_judge_recovered_set(replicas: &[ObservedReplica], membership: &Membership) -> bool {
+    !membership.may_lack_writes
+        && !is_unwritten(&membership.watermarks)
+        && !has_unproven_successor(replicas, &membership.healthy_set)
+}
+
+/// Whether the replicas prove that the healthy set of a recovered `membership` is the last one under which a
+/// write was acknowledged. Each member of a later one would have held its record, and none has lost anything.
+pub(super) fn is_recovered_set_current(
+    replicas: &[ObservedReplica],
+    membership: &Membership,
+) -> bool {
     let mut members = replicas.iter().filter(|replica| replica.is_member);
-    !may_lack_writes
-        && !is_unwritten(watermarks)
-        && members.all(|member| {
-            member
-                .stores
-                .as_ref()
-                .is_some_and(|stores| stores.iter().zip(watermarks).all(is_proven))
-        })
-        && !has_unproven_successor(replicas, healthy_set)
+    can_judge_recovered_set(replicas, membership)
+        && members.all(|member| knows_last_membership(member, &membership.watermarks))
+}
+
+/// For each shard, a rank beyond which no write was flushed under a recovered `membership` or a later one.
+///
+/// Under `membership`, each member that knows the last membership has every such write. A later healthy set can
+/// consist only of the other members, and the highest of those has kept its flushed writes through a power loss.
+pub(super) fn list_flush_bounds(
+    replicas: &[ObservedReplica],
+    membership: &Membership,
+) -> Option<Vec<Position>> {
+    let members = replicas.iter().filter(|replica| replica.is_member);
+    let (proven, unproven): (Vec<_>, Vec<_>) =
+        members.partition(|member| knows_last_membership(member, &membership.watermarks));
+    let bounds = membership.watermarks.iter().enumerate().map(|(index, watermark)| {
+        let get_rank = |member: &&ObservedReplica| {
+            let store = member.stores.as_ref()?[index]?;
+            is_current(&store, Some(watermark)).then_some(store.rank)
+        };
+        let proven_rank = proven.iter().filter_map(get_rank).min()?;
+        unproven.iter().try_fold(proven_rank, |bound, member| Some(bound.max(get_rank(member)?)))
+    });
+    bounds.collect::<Option<_>>().filter(|_| can_judge_recovered_set(replicas, membership))
 }
 
 /// For each shard, the lowest rank of a fenced member that proves its continuity. No write beyond it was
@@ -380,6 +406,37 @@ pub(super) mod tests {
         let watermarks = [Position { epoch: Epoch(1), sequence: Sequence(0) }];
         let selected = select_healthy_set(&replicas, &watermarks, 1, false).unwrap();
         assert!(selected.contains(&DiskId(2)), "{selected:?}");
+    }
+
+    #[test]
+    fn flush_bound_covers_each_member_that_may_have_served_alone() {
+        use Continuity::{ProcessCrash, RolledBack, Unproven};
+        let build_position = |sequence| Position { epoch: Epoch(1), sequence: Sequence(sequence) };
+        let membership = Membership {
+            healthy_set: [0, 1, 2].map(DiskId).into(),
+            watermarks: vec![build_position(1)],
+            ..Membership::default()
+        };
+        // Members 0 and 1 have had only a process crash, and are at sequences 3 and 9.
+        for (continuity, sequence, has_removal_barrier, expected) in [
+            (Unproven, 2, true, Some(3)),
+            (Unproven, 5, true, Some(5)),
+            (Unproven, 0, true, None),
+            (RolledBack, 5, true, None),
+            (ProcessCrash, 5, false, None),
+        ] {
+            let members = [(ProcessCrash, 3), (ProcessCrash, 9), (continuity, sequence)];
+            let replicas = members.into_iter().zip(0..).map(|((continuity, sequence), index)| {
+                let replica = build_awaited_replica(DiskId(index), sequence);
+                let store = replica.stores.as_ref().unwrap()[0].unwrap();
+                let known_stamps = [Epoch(1).into(); 2];
+                let store =
+                    OpenedSummary { continuity, has_removal_barrier, known_stamps, ..store };
+                ObservedReplica { is_member: true, stores: Some(vec![Some(store)]), ..replica }
+            });
+            let bounds = list_flush_bounds(&Vec::from_iter(replicas), &membership);
+            assert_eq!(bounds, expected.map(|sequence| vec![build_position(sequence)]));
+        }
     }
 
     #[test]

@@ -16,7 +16,7 @@ use pipevol_protocol::{
 use super::attempt::{ReplicaTracker, Stage};
 use super::context::VolumeContext;
 use super::selection::{
-    ObservedReplica, SelectionError, is_current, is_proven_member, is_unwritten,
+    ObservedReplica, SelectionError, is_current, is_proven_member, is_unwritten, list_flush_bounds,
 };
 use super::verdict::{Decision, Evidence, SalvageRequest, SalvageStep, Verdict, decide_takeover};
 use crate::exchange::{Command, Failure, OpenedSummary, ReconcilePlan, ShardStatus};
@@ -67,6 +67,9 @@ pub(super) struct Takeover {
     unproven_members: Vec<DiskId>,
     /// See [`Decision::proven_ranks`].
     proven_ranks: Option<Vec<Position>>,
+    /// The watermarks of a recovered record, and its [`list_flush_bounds`]. They outlast a restart, because a
+    /// reconciliation overwrites their evidence.
+    flush_bounds: Option<(Vec<Position>, Vec<Position>)>,
     /// [`TAKEOVER_MEMBER_TIMEOUT`] restarts only once, so that a flapping member can still serve.
     has_restarted_timeout: bool,
 }
@@ -89,6 +92,7 @@ impl Takeover {
             reconciliation_failure_counts: BTreeMap::new(),
             unproven_members: Vec::new(),
             proven_ranks: None,
+            flush_bounds: None,
         }
     }
 
@@ -256,6 +260,15 @@ impl Takeover {
             let has_timeout_ended = started_at + TAKEOVER_MEMBER_TIMEOUT <= now;
             let evidence = self.collect_evidence(context, has_timeout_ended, has_every_answer);
             let decision = decide_takeover(&evidence);
+            let Membership { awaited_replicas, watermarks, .. } = evidence.membership;
+            // The selection succeeds only once every awaited replica has answered.
+            if !awaited_replicas.is_empty()
+                && matches!(decision.verdict, Verdict::RecordPossibleLoss(_) | Verdict::Adopt(_))
+                && self.find_flush_bounds(watermarks).is_none()
+            {
+                let bounds = list_flush_bounds(&evidence.replicas, evidence.membership);
+                self.flush_bounds = bounds.map(|bounds| (watermarks.clone(), bounds));
+            }
             self.execute_decision(now, context, started_at, decision);
         }
     }
@@ -557,6 +570,12 @@ impl Takeover {
         }
     }
 
+    /// Another owner that has served meanwhile has changed the `watermarks`.
+    fn find_flush_bounds(&self, watermarks: &[Position]) -> Option<&[Position]> {
+        let (own_watermarks, bounds) = self.flush_bounds.as_ref()?;
+        (own_watermarks == watermarks).then_some(bounds)
+    }
+
     fn has_other_proven_member(
         &self,
         context: &VolumeContext,
@@ -568,12 +587,14 @@ impl Takeover {
         let mut stores =
             others.filter_map(|disk| context.get_attempt(*disk)?.stores[usize::from(shard.0)]);
         let Membership { watermarks, awaited_replicas, .. } = &context.committer.membership;
+        let bound = self.find_flush_bounds(watermarks).map(|bounds| &bounds[usize::from(shard.0)]);
         // A member of a salvaged healthy set may have missed acknowledged writes.
         !self.is_salvage_pending(context)
             && stores.any(|store| {
                 !store.lacks_released_writes
                     && (self.has_served()
                         || is_proven_member(&store, !awaited_replicas.is_empty())
+                        || (bound.is_some() && is_current(&store, bound))
                         || (is_unwritten(watermarks)
                             && is_current(&store, watermarks.get(usize::from(shard.0)))))
             })
