@@ -77,7 +77,7 @@ These fail on 3baa031. None returned wrong data. A model that did not write the 
 |---|---|---|---|
 | 987381449195, 987381524735 | The volumes never settle | The simulated operator omitted a step of the runbook. | Fixed in the simulator |
 | 987381350394 | The volume stays degraded | Each rebuild retried the same unreadable block for 33 s. | Fixed in the product |
-| 987381365862 | An unexplained `EIO` | A [damaged, unacknowledged write](bugs/damaged-write-after-recovery.md#what-remains), after a recovery and a member's power loss | Open, with a test that is expected to fail |
+| 987381365862 | An unexplained `EIO` | A [damaged, unacknowledged write](bugs/damaged-write-after-recovery.md#beside-a-member-that-has-lost-power), after a recovery and a member's power loss | Fixed later |
 
 **The operator.** In 987381524735, a clone was repeated under a new epoch of its source, and one disk kept the store of the first attempt. The metadata was lost before that
 replica was rebuilt. The recovery listed it as a loss, as it does for any [rebuild that had not begun](bugs/queued-rebuild-counts-as-loss.md#what-remains), and then kept it, because its epoch is
@@ -98,8 +98,8 @@ group's snapshot. A first fix read the id from the metadata instead, but under t
 
 | Seed | Violation | Cause | Outcome |
 |---|---|---|---|
-| 525453352770 | Old data | [Both members' disks were rolled back](bugs/rolled-back-members-hide-eviction.md) past an eviction, and the controller and the metadata were lost. | Open, with a test that is expected to fail |
+| 525453352770 | Old data | [Both members' disks were rolled back](bugs/rolled-back-members-hide-eviction.md) past an eviction, and the controller and the metadata were lost. | Fixed in the product |
 | 525453180159 | A liveness check | Rebalancing [repeats a stalled move](bugs/rebalancing-repeats-stalled-move.md). | Fixed |
 | 525453365901 | No verification without mismatches | The same: a volume with one copy and lost blocks gains a second replica every 45 s. | Fixed |
-| 525453230784 | An unexplained `EIO` | Probably the [damaged write after a recovery](bugs/damaged-write-after-recovery.md#what-remains). | Open, and judged only by its outline |
-| 525453204123 | A false report | The checker did not know that a seeded clone inherits its base's lost marks. | Fixed in the checker |
+| 525453230784 | An unexplained `EIO` | The [damaged write after a recovery](bugs/damaged-write-after-recovery.md#beside-a-member-that-has-lost-power), beside a member that had lost power. | Fixed in the product |
+| 525453204123 | A false report | The checker did not know that a seeded clone inherits its base's lost marks. | Fixed in the checker, and [narrowed later](second-reading-promises.md#a-seeds-lost-marks) |

@@ -40,6 +40,9 @@ pub struct Evidence {
     /// The store received its copy as a member, and not as the target of a rebuild.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_member_copy: bool,
+    /// See [`pipevol_protocol::StoreSummary::is_rolled_back`], for any shard. Release 0.5.0 does not report it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_rolled_back: bool,
     /// See [`VolumeMarker::CleanStop`].
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_clean_stop: bool,
@@ -66,6 +69,7 @@ impl Evidence {
             has_member_copy: (disk.zip(copy.as_ref())).is_some_and(|(disk, copy)| {
                 copy.is_removal_notice || copy.membership.healthy_set.contains(&disk)
             }),
+            is_rolled_back: false,
             is_clean_stop: false,
             copy,
         }

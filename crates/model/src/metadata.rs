@@ -159,6 +159,11 @@ impl Protocol {
             self.get_replicas()
         };
         let holders = reported.filter(|index| state.replicas[index].held.fence > Epoch::default());
+        let holders = holders.filter(|index| {
+            let replica = &state.replicas[index];
+            replica.held.content.reaches(replica.witness)
+                || self.has_weakness(Weakness::RecoveryTrustsRolledBackReplica)
+        });
         let placed = match self.has_weakness(Weakness::RecoveryIgnoresEmptyReplica) {
             true => Set::default(),
             false => reported.filter(|index| state.replicas[index].is_placed),
@@ -181,7 +186,9 @@ impl Protocol {
             }),
         };
         require(!newest.members.is_empty())?;
-        if !reported.includes(expected) || state.has_replaced_disk {
+        // A reboot clears the witness that exposes an old image.
+        let may_have_lost_flushes = has_missing_member || state.has_rebooted_replica;
+        if !reported.includes(expected) || (state.has_replaced_disk && may_have_lost_flushes) {
             state.accept_loss();
         }
         // A controller whose node has reported is stopped. The operator removes the node of any other.

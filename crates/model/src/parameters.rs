@@ -105,6 +105,8 @@ pub enum Weakness {
     RecoveryOmitsPartlyAheadReplica,
     /// List no loss in a recovery for a placed replica whose disk has no store
     RecoveryIgnoresEmptyReplica,
+    /// List no loss in a recovery for a replica that is below its witness
+    RecoveryTrustsRolledBackReplica,
     /// After a recovery, require no continuity of a replica that may have joined
     IgnoresUnprovenSuccessor,
     /// Acknowledge a write without an evicted member before the others hold the record of that eviction

@@ -109,7 +109,7 @@ fn get_bounds(weakness: Weakness) -> Bounds {
         KeepsCleanStop | RecoveryTrustsCleanStop => ONE_REPLICA,
         RecoveryOmitsPartlyAheadReplica => TWO_SHARDS_AND_RESTORE,
         RecoveryIgnoresEmptyReplica | IgnoresUnprovenSuccessor => FORGOTTEN_JOIN,
-        TrustsRecoveredMember => RESTORE_AND_FAULT,
+        TrustsRecoveredMember | RecoveryTrustsRolledBackReplica => RESTORE_AND_FAULT,
         _ => ONE_OF_EACH,
     }
 }

@@ -16,7 +16,8 @@ pub struct Fence {
 pub struct StoreSummary {
     pub fence_epoch: Epoch,
     pub record_copy: EncodedRecordCopy,
-    /// The store has lost flushed records, which may have included a later `record_copy`.
+    /// The store has lost synced records, which may have included a later `record_copy`. Its own markers or its
+    /// host's witness show that.
     pub is_rolled_back: bool,
     /// A controller has recently sent the store a request or a ping.
     pub has_live_link: bool,

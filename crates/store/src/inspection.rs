@@ -5,7 +5,7 @@ use std::pin::Pin;
 use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
 
-use pipevol_protocol::{Fence, ShardKey, StoreError, StoreSummary};
+use pipevol_protocol::{Fence, Position, ShardKey, ShardState, StoreError, StoreSummary};
 
 use crate::Result;
 use crate::consistency::check_superblock;
@@ -35,10 +35,12 @@ pub enum InspectionStep {
 }
 
 impl Inspection {
-    pub fn new(key: ShardKey) -> Self {
+    /// A store whose log ends before `durable_witness` is reported as rolled back.
+    pub fn new(key: ShardKey, durable_witness: Position) -> Self {
         let scheduler = Rc::new(Scheduler::default());
         scheduler.start_slice(usize::MAX);
-        Self { scheduler: scheduler.clone(), task: Box::pin(inspect_directory(scheduler, key)) }
+        let task = Box::pin(inspect_directory(scheduler.clone(), key, durable_witness));
+        Self { scheduler, task }
     }
 
     /// Call this once at the start and once after each completion, until it returns `Finished`.
@@ -56,7 +58,11 @@ impl Inspection {
     }
 }
 
-async fn inspect_directory(scheduler: Rc<Scheduler>, key: ShardKey) -> Result<StoreSummary> {
+async fn inspect_directory(
+    scheduler: Rc<Scheduler>,
+    key: ShardKey,
+    durable_witness: Position,
+) -> Result<StoreSummary> {
     let durable_names = &RefCell::default();
     let directory = Directory {
         scheduler: &scheduler,
@@ -64,14 +70,18 @@ async fn inspect_directory(scheduler: Rc<Scheduler>, key: ShardKey) -> Result<St
         durable_names,
         has_bulk_reads: false,
     };
-    match read_summary(directory, key).await {
+    match read_summary(directory, key, durable_witness).await {
         // A read of the superblock can be torn while a source writes it for a clone.
-        Err(StoreError::Damaged(_)) => read_summary(directory, key).await,
+        Err(StoreError::Damaged(_)) => read_summary(directory, key, durable_witness).await,
         result => result,
     }
 }
 
-async fn read_summary(directory: Directory<'_>, key: ShardKey) -> Result<StoreSummary> {
+async fn read_summary(
+    directory: Directory<'_>,
+    key: ShardKey,
+    durable_witness: Position,
+) -> Result<StoreSummary> {
     // A listing would create the directory. Every complete store has a log or a manifest.
     let mut has_other_files = false;
     if directory
@@ -88,15 +98,17 @@ async fn read_summary(directory: Directory<'_>, key: ShardKey) -> Result<StoreSu
         }
     }
     let Some(superblock) = Superblock::read_sector(directory, key, has_other_files).await? else {
-        return Ok(StoreSummary::default());
+        let is_rolled_back = durable_witness > Position::default();
+        return Ok(StoreSummary { is_rolled_back, ..Default::default() });
     };
     check_superblock(&superblock)?;
-    let StoreMetadata { mut fence, mut record_copy, .. } = match superblock.manifest {
+    let StoreMetadata { mut fence, mut record_copy, state, .. } = match superblock.manifest {
         Some(manifest) => {
             read_manifest(directory, superblock.log_number, manifest).await?.0.metadata
         }
         None => StoreMetadata::default(),
     };
+    let mut position = state.position;
     // Recovery may drop a record that follows torn data, but the commit that it names did happen.
     let mut reader =
         LogReader::new(directory, &superblock, superblock.load_journal_tail(directory).await?);
@@ -105,10 +117,18 @@ async fn read_summary(directory: Directory<'_>, key: ShardKey) -> Result<StoreSu
             match operation {
                 LogOperation::SetFence(stored) => fence = Fence::from(*stored),
                 LogOperation::SetRecordCopy(bytes) => record_copy.0 = bytes,
+                LogOperation::Write { .. }
+                | LogOperation::Trim(_)
+                | LogOperation::ChangeCatalog(_) => {
+                    position.sequence = position.sequence.successor();
+                }
+                LogOperation::Reset(state) => position = ShardState::from(*state).position,
                 _ => {}
             }
         }
     }
-    let is_rolled_back = superblock.is_rolled_back || reader.position < reader.durable_marker;
+    let is_rolled_back = superblock.is_rolled_back
+        || reader.position < reader.durable_marker
+        || position < durable_witness;
     Ok(StoreSummary { fence_epoch: fence.epoch, record_copy, is_rolled_back, has_live_link: false })
 }

@@ -76,9 +76,11 @@ impl StoreInventory {
             let copy = copies.max_by_key(|copy| (copy.get_version(), !copy.is_removal_notice));
             let fences = replica.summaries.values().map(|(fence, _)| *fence);
             let evidence = Evidence::from_copy(volume, Some(disk), EvidenceKind::Store, copy);
+            let is_rolled_back = !replica.rolled_back_shards.is_empty();
             Evidence {
                 // A lost record may be that of a later rebuild.
-                has_member_copy: evidence.has_member_copy && replica.rolled_back_shards.is_empty(),
+                has_member_copy: evidence.has_member_copy && !is_rolled_back,
+                is_rolled_back,
                 observed_stamp: fences.clone().max().map(Into::into),
                 fenced_store_count: fences.filter(|fence| *fence > Epoch(0)).count() as u16,
                 ..evidence

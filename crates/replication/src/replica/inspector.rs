@@ -1,6 +1,6 @@
 //! Runs the inspections of a store that is not open, beside the disk requests of any later store.
 
-use pipevol_protocol::ShardKey;
+use pipevol_protocol::{Position, ShardKey};
 use pipevol_store::disk::{DiskRequest, DiskRequestId, DiskResult};
 use pipevol_store::{Inspection, InspectionStep};
 
@@ -26,8 +26,14 @@ impl Inspector {
         self.completed_request_count < self.started_request_count
     }
 
-    pub fn start_inspection(&mut self, key: ShardKey) -> Option<ReplicaAction> {
-        self.running.is_none().then(|| self.advance_inspection(Inspection::new(key)))
+    pub fn start_inspection(
+        &mut self,
+        key: ShardKey,
+        durable_witness: Position,
+    ) -> Option<ReplicaAction> {
+        self.running
+            .is_none()
+            .then(|| self.advance_inspection(Inspection::new(key, durable_witness)))
     }
 
     pub fn cancel_inspection(&mut self) {

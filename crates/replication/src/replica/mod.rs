@@ -204,7 +204,8 @@ impl ReplicaShard {
         if self.is_recovered {
             self.publish_summary();
         } else if self.store.is_none() && self.lifecycle == Lifecycle::Running {
-            self.actions.extend(self.inspector.start_inspection(self.config.key));
+            let durable_witness = self.continuity.get_witness().durable;
+            self.actions.extend(self.inspector.start_inspection(self.config.key, durable_witness));
         }
     }
 
@@ -506,10 +507,12 @@ impl ReplicaShard {
     }
 
     fn publish_summary(&mut self) {
+        let is_below_witness =
+            self.get_store().get_progress().held < self.continuity.get_witness().durable;
         let summary = StoreSummary {
             fence_epoch: self.accepted_fence.epoch,
             record_copy: self.get_store().get_record_copy(),
-            is_rolled_back: self.get_store().is_rolled_back(),
+            is_rolled_back: is_below_witness || self.get_store().is_rolled_back(),
             has_live_link: self.link_monitor.is_alive(),
         };
         self.actions.push_back(ReplicaAction::PublishSummary(Ok(summary)));

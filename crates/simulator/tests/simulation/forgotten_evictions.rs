@@ -5,7 +5,7 @@ use pipevol_protocol::{OperationError, VolumeState};
 use pipevol_store::disk::{FileId, FileKind};
 
 use crate::erasure::start_volume;
-use crate::old_metadata::{back_up_metadata, recover_metadata};
+use crate::old_metadata::{assert_waits_for_node, back_up_metadata, recover_metadata};
 use crate::rebuild::damage_block;
 use crate::support::*;
 use crate::takeover_proofs::list_slots;
@@ -140,62 +140,87 @@ fn takeover_after_a_recovery_discards_an_unacknowledged_write_whose_segment_is_d
     check_read_of_damaged_unacknowledged_write(true, true)
 }
 
-#[test]
-#[should_panic(expected = "no fault explains DataLost")]
-fn takeover_after_a_recovery_and_a_power_loss_discards_a_damaged_unacknowledged_write() {
-    let run_scenario = || {
-        let mut simulation = start_volume(3, 3)?;
-        simulation.execute_request(build_write(1))?.unwrap();
-        simulation.run_for(60 * SECOND)?;
-        let (backup, old_slots) =
-            (back_up_metadata(&simulation), list_slots(&simulation, REPLICAS[1]));
-        simulation.cluster.kill_node(NodeId::Manager)?;
-        simulation.cluster.kill_node(REPLICAS[0])?;
-        simulation.cluster.cut_power(REPLICAS[2])?;
-        let write = Request::Write { offset: 0, length: BLOCK_BYTES, is_durable: true };
-        simulation.submit_request(write);
-        simulation.run_for(10 * SECOND)?;
-        simulation.kill_all_nodes()?;
-        let block = (&list_slots(&simulation, REPLICAS[1]) - &old_slots).pop_last().unwrap();
-        damage_block(&mut simulation, REPLICAS[1], &block);
-        simulation.cluster.restore_metadata(backup)?;
-        simulation.cluster.remove_all_faults();
-        simulation.cluster.set_errors_forbidden(false);
-        simulation.run_for(10 * SECOND)?;
-        recover_metadata(&mut simulation, false)?;
-        simulation.run_for(60 * SECOND)?;
-        simulation.restore_export(VOLUME)?;
-        simulation.read_block(0)
-    };
-    run_scenario().unwrap();
+/// As [`check_read_of_damaged_unacknowledged_write`], but a third member has lost power. With `restarts_controller`,
+/// the controller crashes while the first takeover after the recovery retries the damaged block.
+fn check_read_of_damaged_write_after_a_power_loss(restarts_controller: bool) -> CheckResult {
+    let mut simulation = start_volume(3, 3)?;
+    let expected = write_durable_block(&mut simulation)?;
+    simulation.run_for(60 * SECOND)?;
+    let (backup, old_slots) = (back_up_metadata(&simulation), list_slots(&simulation, REPLICAS[1]));
+    simulation.cluster.kill_node(NodeId::Manager)?;
+    simulation.cluster.kill_node(REPLICAS[0])?;
+    simulation.cluster.cut_power(REPLICAS[2])?;
+    simulation.submit_request(Request::Write { offset: 0, length: BLOCK_BYTES, is_durable: true });
+    simulation.run_for(10 * SECOND)?;
+    simulation.kill_all_nodes()?;
+    let block = (&list_slots(&simulation, REPLICAS[1]) - &old_slots).pop_last().unwrap();
+    damage_block(&mut simulation, REPLICAS[1], &block);
+    simulation.cluster.restore_metadata(backup)?;
+    simulation.cluster.remove_all_faults();
+    simulation.cluster.set_errors_forbidden(false);
+    simulation.run_for(10 * SECOND)?;
+    simulation.execute_command(AdminRequest::RecoverMetadata { accepts_losses: false })?;
+    if restarts_controller {
+        while !simulation.cluster.get_membership(VOLUME).may_lack_writes {
+            simulation.run_for(SECOND / 10_000)?;
+        }
+        simulation.cluster.kill_node(CONTROLLER)?;
+        simulation.cluster.start_node(CONTROLLER);
+    }
+    simulation.run_for(60 * SECOND)?;
+    simulation.restore_export(VOLUME)?;
+    assert!(simulation.read_block(0)? == expected);
+    Ok(())
 }
 
-/// Open: see journal/bugs/rolled-back-members-hide-eviction.md.
 #[test]
-#[should_panic(expected = "which is stale or foreign")]
-fn evicted_replica_serves_nothing_after_a_rollback_of_the_members_and_a_recovery() {
-    let run_scenario = || {
-        let mut simulation = start_volume(3, 3)?;
-        write_durable_block(&mut simulation)?;
+fn takeover_after_a_recovery_and_a_power_loss_discards_a_damaged_unacknowledged_write()
+-> CheckResult {
+    check_read_of_damaged_write_after_a_power_loss(false)
+}
+
+/// Open: see journal/bugs/damaged-write-after-recovery.md.
+#[test]
+#[should_panic(expected = "DataLost")]
+fn second_takeover_after_a_recovery_and_a_power_loss_discards_a_damaged_unacknowledged_write() {
+    check_read_of_damaged_write_after_a_power_loss(true).unwrap();
+}
+
+/// Replica 0 is evicted and a write is flushed. The `rolled_back` replicas then return to images from before both, and
+/// every process and the metadata are lost. Returns both versions of the block.
+fn roll_back_members(rolled_back: &[NodeId]) -> CheckResult<(Simulation, [Vec<u8>; 2])> {
+    let mut simulation = start_volume(3, 3)?;
+    let old_block = write_durable_block(&mut simulation)?;
+    simulation.run_for(60 * SECOND)?;
+    let backup = back_up_metadata(&simulation);
+    let images =
+        Vec::from_iter(rolled_back.iter().map(|node| simulation.cluster.save_disk_image(*node)));
+    let faults = CommitFaults { assignment_delay: 60 * SECOND, ..Default::default() };
+    simulation.cluster.set_commit_faults(faults);
+    simulation.cluster.kill_node(REPLICAS[0])?;
+    let new_block = write_durable_block(&mut simulation)?;
+    simulation.kill_all_nodes()?;
+    simulation.cluster.discard_held_traffic();
+    for (node, image) in rolled_back.iter().zip(images) {
+        simulation.cluster.restore_disk(*node, image)?;
+    }
+    simulation.cluster.restore_metadata(backup)?;
+    simulation.cluster.remove_all_faults();
+    simulation.run_for(10 * SECOND)?;
+    Ok((simulation, [old_block, new_block]))
+}
+
+#[test]
+fn recovery_lists_a_loss_for_members_that_are_rolled_back_past_an_eviction() -> CheckResult {
+    for (rolled_back, expected_index) in [(&REPLICAS[1..3], 0), (&REPLICAS[2..3], 1)] {
+        let (mut simulation, blocks) = roll_back_members(rolled_back)?;
+        assert_waits_for_node(&mut simulation, VOLUME, REPLICAS[2])?;
+        simulation.cluster.set_errors_forbidden(false);
+        recover_metadata(&mut simulation, true)?;
         simulation.run_for(60 * SECOND)?;
-        let backup = back_up_metadata(&simulation);
-        let images = [1, 2].map(|index| simulation.cluster.save_disk_image(REPLICAS[index]));
-        let faults = CommitFaults { assignment_delay: 60 * SECOND, ..Default::default() };
-        simulation.cluster.set_commit_faults(faults);
-        simulation.cluster.kill_node(REPLICAS[0])?;
-        write_durable_block(&mut simulation)?;
-        simulation.kill_all_nodes()?;
-        simulation.cluster.discard_held_traffic();
-        for (node, image) in REPLICAS[1..].iter().zip(images) {
-            simulation.cluster.restore_disk(*node, image)?;
-        }
-        simulation.cluster.restore_metadata(backup)?;
-        simulation.cluster.remove_all_faults();
-        simulation.run_for(10 * SECOND)?;
-        recover_metadata(&mut simulation, false)?;
-        simulation.run_for(60 * SECOND)?;
-        simulation.restore_export(VOLUME)?;
-        simulation.read_block(0)
-    };
-    run_scenario().unwrap();
+        replace_revoked_export(&mut simulation)?;
+        assert!(simulation.read_block(0)? == blocks[expected_index]);
+        simulation.check_recovery()?;
+    }
+    Ok(())
 }

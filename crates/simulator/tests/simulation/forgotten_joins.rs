@@ -108,7 +108,12 @@ fn check_export_fails(fault: TargetFault) -> CheckResult {
     simulation.run_for(10 * SECOND)?;
     let result = simulation.execute_request(build_read(0))?;
     assert_eq!(result.err(), Some(OperationError::Revoked));
-    assert_eq!(has_loss, fault == TargetFault::EmptyImage);
+    // A reboot clears the witness that exposes an old image.
+    let is_exposed = matches!(
+        fault,
+        TargetFault::EmptyImage | TargetFault::ImageDuringRebuild | TargetFault::ImageBeforeJoin
+    );
+    assert_eq!(has_loss, is_exposed);
     Ok(())
 }
 

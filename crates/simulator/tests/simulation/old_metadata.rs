@@ -60,7 +60,7 @@ fn restart_from_metadata(
 }
 
 /// Asserts that no takeover completes, even after a recovery that accepts no loss.
-fn assert_waits_for_node(
+pub fn assert_waits_for_node(
     simulation: &mut Simulation,
     volume: VolumeId,
     node: NodeId,

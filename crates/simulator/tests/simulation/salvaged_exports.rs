@@ -3,14 +3,15 @@
 use pipevol_checker::Request;
 use pipevol_manager::rules::{Records, SnapshotAction, VolumeAction};
 
-use crate::old_metadata::{back_up_metadata, recover_metadata};
+use crate::old_metadata::recover_metadata;
 use crate::support::*;
 
 #[test]
 fn salvage_distrusts_the_boot_id_of_a_writer_from_old_metadata() -> CheckResult {
     let mut simulation = start_used_volume(ClusterConfig::default())?;
     simulation.run_for(2 * SECOND)?;
-    let backup = back_up_metadata(&simulation);
+    // A marked backup would start a recovery, which lists the loss and fails the export itself.
+    let backup = simulation.cluster.get_metadata().clone();
     let images = REPLICAS.map(|node| (node, simulation.cluster.save_disk_image(node)));
     // The client of the next boot writes in an epoch that the controller node does not store.
     simulation.cluster.cut_power(CONTROLLER)?;
@@ -25,8 +26,6 @@ fn salvage_distrusts_the_boot_id_of_a_writer_from_old_metadata() -> CheckResult 
     }
     simulation.cluster.restore_metadata(backup)?;
     simulation.cluster.remove_all_faults();
-    simulation.run_for(10 * SECOND)?;
-    recover_metadata(&mut simulation, false)?;
     simulation.run_for(10 * SECOND)?;
     simulation.execute_command(AdminRequest::Volume(VOLUME, VolumeAction::Salvage))?;
     replace_revoked_export(&mut simulation)

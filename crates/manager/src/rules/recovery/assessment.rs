@@ -207,8 +207,14 @@ impl<'a> Assessment<'a> {
         })
     }
 
+    fn has_rolled_back_store(&self, disk: DiskId) -> bool {
+        self.iter_stores()
+            .any(|claim| claim.get_store_disk() == Some(disk) && claim.evidence.is_rolled_back)
+    }
+
     /// The replicas that may know of a later membership.
     pub fn list_missing_members(&self) -> BTreeSet<DiskId> {
+        let is_last_commit_known = self.is_last_commit_known();
         let holders = self.list_holders();
         let is_unwritten = self.membership.watermarks.is_empty();
         let branches =
@@ -222,7 +228,6 @@ impl<'a> Assessment<'a> {
         let members = branches.flat_map(|branch| branch.healthy_set.iter().copied()).chain(placed);
         // The member that a join and an eviction have replaced may know of neither. A disk without a
         // readable store may be an image from before that join.
-        let is_last_commit_known = self.is_last_commit_known();
         let possible_members = self.description.into_iter().flat_map(VolumeRecord::iter_disks);
         let is_excluded = |disk: &DiskId| {
             self.is_inspected(disk) && (is_last_commit_known || self.is_replica_queued(*disk))
@@ -234,10 +239,15 @@ impl<'a> Assessment<'a> {
         let former_disks = (self.description.into_iter())
             .flat_map(|description| &description.former_disks)
             .filter(|disk| !excludes_salvage && !self.is_inspected(disk) && !is_lost(disk));
+        // A store that is rolled back may have lost the only record of a later membership.
+        let has_reported = |disk: &DiskId| {
+            (holders.contains(disk) || (is_unwritten && self.is_inspected(disk)))
+                && (is_last_commit_known || !self.has_rolled_back_store(*disk))
+        };
         members
             .chain(former_disks.copied())
             .chain(possible_members.filter(|disk| !is_excluded(disk)))
-            .filter(|disk| !(holders.contains(disk) || (is_unwritten && self.is_inspected(disk))))
+            .filter(|disk| !has_reported(disk))
             .collect()
     }
 

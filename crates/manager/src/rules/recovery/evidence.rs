@@ -131,6 +131,7 @@ impl Claim {
                 evidence.version,
                 evidence.observed_stamp,
                 evidence.fenced_store_count,
+                evidence.is_rolled_back,
                 evidence.is_clean_stop,
             )
         };
