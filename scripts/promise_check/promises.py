@@ -24,6 +24,8 @@ class Promise(enum.Enum):
     HANDOVER = "A controller's restart closes no connection and fails no request, also if it is cancelled."
     MIGRATION = "The second export of a migration serves through the move, and through a source's failure."
     REPAIR_OWNER = "A volume is repaired without its controller node, to which its export then returns."
+    EVACUATION = "Once `node evacuate` returns, no old export serves, and each new one has every write."
+    PAUSED_REBUILDS = "A rebuild that was paused for a more urgent one resumes, and misses no change."
     MIXED_VERSIONS = "Every promise holds beside nodes of the previous release, in any upgrade order."
     MIN_REPLICAS = "No write is acknowledged with fewer members than `--min-replicas`."
     LOCAL_DAMAGE = "Damage loses no block that has an intact copy, and no intact copy is erased."

@@ -124,6 +124,17 @@ class RecordedVolume:
         except HarnessError as error:
             raise Violation(Promise.RECOVERY, f"{error}; status: {self.get_status()}") from None
 
+    def get_replica_state(self, node):
+        """Returns None if `node` has no replica of the volume."""
+        replicas = self.get_status()["replicas"]
+        return next((replica["state"] for replica in replicas if replica["node"] == node), None)
+
+    def wait_for_rebuild(self, node):
+        """Returns once the rebuild on `node` has started or ended."""
+        self.wait_for_recovery(
+            lambda: self.get_replica_state(node) in ("rebuilding", "healthy"), f"is copied to {node}"
+        )
+
     def wait_for_requests(self, request_count=1000):
         """Waits until a running workload has sent request_count more requests."""
         operations = self.histories[-1].operations
@@ -193,6 +204,19 @@ class RecordedVolume:
     def require_failure(self, promise, *kinds, uri=None):
         if successes := self.probe_blocks(*kinds, uri=uri):
             raise Violation(promise, f"expected a failure: {successes[0]}")
+
+    def require_join_before_service(self, node):
+        """Call this while `node` has the only running replica. It may serve only as a committed member."""
+        if successes := self.probe_blocks(Kind.READ, Kind.WRITE):
+            message = f"{node} is no member, and has served {successes[0]}"
+            require_condition(node in self.list_members(), Promise.NO_STALE_REPLICA, message)
+
+    @contextlib.contextmanager
+    def permit_disconnects(self, *killed_nodes):
+        """Permits closed connections only if `killed_nodes` include a controller."""
+        has_controller = set(killed_nodes) & set(self._cluster.controllers)
+        with self.permit_outcomes(*[Outcome.DISCONNECTED] * bool(has_controller)):
+            yield
 
     @contextlib.contextmanager
     def permit_outcomes(self, *outcomes, kinds=tuple(Kind)):

@@ -4,30 +4,55 @@ import os
 import time
 
 from harness import report_progress, wait_until
+from harness.s3_server import start_s3_server
 
 from ..episode import Context, register_episode
-from ..history import Outcome
 from ..history_checker import check_equal_images
 from ..promises import Promise, require_condition
 from .random_faults import inject_process_fault
 
-TARGET_ARGUMENTS = "--target", "directory"
+TARGET_ARGUMENTS = "--target", "offsite"
 VOLUME_MIB = 32
 JOB_TIMEOUT_S = 150
+# The name of the S3 server in a partition.
+S3_NODE = "s3"
 
 
-def add_target(context: Context) -> None:
+def add_target(context: Context, uses_s3: bool) -> None:
+    """An S3 target is a MinIO server behind a proxy."""
     directory = context.cluster.create_scratch_directory()
-    (directory / "objects").mkdir()
-    arguments = []
-    if context.draw_boolean():
-        (directory / "key").write_text(os.urandom(32).hex())
-        arguments = ["--key-file", directory / "key"]
-    url = f"file://{directory}/objects"
-    context.cluster.run_logged_command("backup", "target", "add", "directory", url, *arguments)
+    if uses_s3:
+        server = context.enter_context(start_s3_server(directory))
+        address = context.cluster.network.add_proxy(S3_NODE, int(server.endpoint.rsplit(":")[-1]))
+        arguments = [
+            item.replace(server.endpoint, f"http://{address}") for item in server.target_arguments
+        ]
+    else:
+        (directory / "objects").mkdir()
+        arguments = [f"file://{directory}/objects"]
+        if context.draw_boolean():
+            (directory / "key").write_text(os.urandom(32).hex())
+            arguments += ["--key-file", str(directory / "key")]
+    context.cluster.run_logged_command("backup", "target", "add", TARGET_ARGUMENTS[1], *arguments)
 
 
-def run_interrupted_job(context: Context, *arguments: str) -> None:
+def inject_backup_fault(context: Context, uses_s3: bool) -> None:
+    """A request whose reply is held and then reset has taken effect, and is repeated."""
+    cluster = context.cluster
+    if uses_s3 and context.draw_boolean():
+        sides = context.shuffle_items([[S3_NODE], cluster.nodes])
+        cluster.network.partition_nodes(*sides, is_one_way=True)
+        cluster.set_disk_faults(cluster.replicas)
+        time.sleep(context.generator.uniform(0.5, 3))
+        cluster.network.reset_connections(S3_NODE)
+        context.count_mechanism("fault of an S3 server")
+        # The proxy can deliver a held request after its sender has died.
+        if context.draw_boolean():
+            return cluster.network.heal_partitions()
+    inject_process_fault(context)
+
+
+def run_interrupted_job(context: Context, uses_s3: bool, *arguments: str) -> None:
     """Starts `pipevol backup ARGUMENTS`, adds faults, and requires the job to complete."""
     cluster = context.cluster
 
@@ -44,41 +69,48 @@ def run_interrupted_job(context: Context, *arguments: str) -> None:
             cluster.run_logged_command("backup", *arguments, *TARGET_ARGUMENTS, "--no-wait")
         time.sleep(context.generator.uniform(0, 0.5))
         context.count_mechanism(f"fault during a backup {arguments[0]}", has_running_job())
-        inject_process_fault(context)
+        inject_backup_fault(context, uses_s3)
     wait_until(lambda: not has_running_job(), "the job ends", JOB_TIMEOUT_S, 0.2)
     for job in list_jobs():
         require_condition(job["state"] == "completed", Promise.BACKUPS, f"job {job}")
 
 
-@register_episode(Promise.BACKUPS, Promise.DIFFS, weight=3)
-def interrupt_backups(context: Context) -> None:
-    """Interrupts a full backup, increments and restores under load, around a revert and a deletion."""
+def check_backups(context: Context, uses_s3: bool) -> None:
     cluster = context.start_cluster(uses_proxies=True)
     volume = context.create_volume(size_mib=VOLUME_MIB)
-    add_target(context)
+    add_target(context, uses_s3)
     images = {}
-    with volume.permit_outcomes(Outcome.DISCONNECTED):
-        for index in range(3):
-            with volume.start_workload(queue_depth=64):
-                volume.wait_for_requests()
-                name = volume.create_snapshot()
-                run_interrupted_job(context, "create", name)
-            volume.wait_until_healthy()
-            images[name.split("@")[1]] = volume.read_snapshot(name)
-            if index == 1 and context.draw_boolean():
-                volume.revert_to_snapshot(next(iter(volume.snapshots)))
-            if context.draw_boolean(0.3):
-                volume.run_command("resize", "--size", f"{VOLUME_MIB + index + 1}M")
-        backups = context.shuffle_items(cluster.run_json_command("backup", "list", *TARGET_ARGUMENTS))
-        report_progress(str(backups))
-        is_listed = sorted(backup["snapshot"] for backup in backups) == sorted(images)
-        require_condition(is_listed, Promise.BACKUPS, f"the target lists {backups}")
-        cluster.run_logged_command(
-            "backup", "delete", backups.pop()["id"], *TARGET_ARGUMENTS, "--yes"
-        )
-        for backup in backups:
-            image = images[backup["snapshot"]]
-            restored = context.add_volume(image)
-            run_interrupted_job(context, "restore", backup["id"], restored.name)
-            restored.attach_export()
-            check_equal_images(image, restored.read_image(), Promise.BACKUPS, restored.name)
+    for index in range(3):
+        with volume.start_workload(queue_depth=64):
+            volume.wait_for_requests()
+            name = volume.create_snapshot()
+            run_interrupted_job(context, uses_s3, "create", name)
+        volume.wait_until_healthy()
+        images[name.split("@")[1]] = volume.read_snapshot(name)
+        if index == 1 and context.draw_boolean():
+            volume.revert_to_snapshot(next(iter(volume.snapshots)))
+        if context.draw_boolean(0.3):
+            volume.run_command("resize", "--size", f"{VOLUME_MIB + index + 1}M")
+    backups = context.shuffle_items(cluster.run_json_command("backup", "list", *TARGET_ARGUMENTS))
+    report_progress(str(backups))
+    is_listed = sorted(backup["snapshot"] for backup in backups) == sorted(images)
+    require_condition(is_listed, Promise.BACKUPS, f"the target lists {backups}")
+    cluster.run_logged_command("backup", "delete", backups.pop()["id"], *TARGET_ARGUMENTS, "--yes")
+    for backup in backups:
+        image = images[backup["snapshot"]]
+        restored = context.add_volume(image)
+        run_interrupted_job(context, uses_s3, "restore", backup["id"], restored.name)
+        restored.attach_export()
+        check_equal_images(image, restored.read_image(), Promise.BACKUPS, restored.name)
+
+
+@register_episode(Promise.BACKUPS, Promise.DIFFS, weight=2)
+def interrupt_backups(context: Context) -> None:
+    """Interrupts a full backup, increments and restores under load, around a revert and a deletion."""
+    check_backups(context, uses_s3=False)
+
+
+@register_episode(Promise.BACKUPS, Promise.DIFFS, weight=2)
+def interrupt_backups_to_s3(context: Context) -> None:
+    """Does the same with MinIO, and also holds and resets its requests and replies."""
+    check_backups(context, uses_s3=True)

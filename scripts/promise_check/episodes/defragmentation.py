@@ -3,7 +3,7 @@
 import time
 
 from ..episode import Context, register_episode
-from ..history import Kind, Outcome
+from ..history import Kind
 from ..mechanisms import count_logged_mechanisms
 from ..promises import Promise
 from ..sectors import SECTORS_PER_BLOCK
@@ -37,10 +37,11 @@ def interrupt_defragmentation(context: Context) -> None:
         volume.read_image()
         cluster.set_disk_faults(cluster.replicas, "--latency", "5ms")
         workload = volume.start_workload(connection_count=1, queue_depth=1, flush_share=0.2)
-        with volume.permit_outcomes(Outcome.DISCONNECTED), workload:
+        killed_nodes = context.draw_subset(["controller-1"])
+        with volume.permit_disconnects(*killed_nodes), workload:
             wait_for_defragmentation()
-            if context.draw_boolean():
-                cluster.kill_nodes("controller-1", *cluster.replicas)
+            if killed_nodes:
+                cluster.kill_nodes(*killed_nodes, *cluster.replicas)
             else:
                 with cluster.cut_power_after(cluster.replicas, generator):
                     time.sleep(generator.uniform(0, 0.3))

@@ -7,7 +7,7 @@ from harness import wait_until
 
 from .. import store_files
 from ..episode import Context, register_episode
-from ..history import Kind, Outcome
+from ..history import Outcome
 from ..promises import Promise
 from ..sectors import SECTORS_PER_MIB, ZERO, encode_sectors
 from ..volume import RecordedVolume
@@ -65,7 +65,6 @@ def move_clones_of_an_image(context: Context) -> None:
     sibling, *clones = (create_clone(context, contents) for _ in range(3))
     with contextlib.ExitStack() as stack:
         for clone in clones:
-            stack.enter_context(clone.permit_outcomes(Outcome.DISCONNECTED))
             stack.enter_context(clone.start_workload(queue_depth=32, connection_count=2))
         for index in range(3):
             clones[0].create_snapshot()
@@ -111,9 +110,9 @@ def lose_members_beside_a_seed(context: Context) -> None:
         context.count_mechanism("seed without a member", not has_joined)
         cluster.kill_nodes("controller-1", *members)
         cluster.start_nodes("controller-1")
-        # The history shows whether a read that succeeds has the clone's writes.
+        # The join may have been on its way to the manager.
         for _ in range(5):
-            clone.probe_blocks(Kind.READ)
+            clone.require_join_before_service(target)
         cluster.end_faults()
     cluster.run_logged_command("node", "drain", members[0], timeout_s=150)
 

@@ -38,14 +38,15 @@ def serve_from_former_learner(context: Context) -> None:
             cluster.end_faults()
             wait_for_join(volume, node)
             others = [name for name in cluster.replicas if name != node]
-            with volume.permit_outcomes(Outcome.DISCONNECTED):
+            killed_nodes = context.draw_subset(["controller-1"])
+            with volume.permit_disconnects(*killed_nodes):
                 # A busy machine can evict it again, so the list is read while nothing changes it.
                 cluster.pause_nodes("controller-1")
                 time.sleep(0.2)
                 if node in volume.list_members():
                     context.count_mechanism("former learner alone")
                     cluster.wipe_disks(*others)
-                    cluster.kill_nodes(*context.draw_subset(["controller-1"]))
+                    cluster.kill_nodes(*killed_nodes)
                 cluster.end_faults()
             volume.read_image(Promise.STAGED_WRITES)
 
@@ -58,7 +59,7 @@ def lose_members_beside_a_learner(context: Context) -> None:
     with volume.start_workload(queue_depth=32):
         for node, loses_controller in zip(context.shuffle_items(cluster.replicas), (False, True)):
             volume.wait_until_healthy()
-            with volume.permit_outage(Outcome.DISCONNECTED):
+            with volume.permit_outage(*[Outcome.DISCONNECTED] * loses_controller):
                 delay_member(context, volume, node)
                 volume.wait_for_requests(500)
                 lost_nodes = [name for name in cluster.replicas if name != node]
@@ -70,7 +71,7 @@ def lose_members_beside_a_learner(context: Context) -> None:
                     if loses_controller:
                         volume.require_failure(Promise.NO_STALE_REPLICA, Kind.READ, Kind.WRITE)
                     else:
-                        volume.probe_blocks(Kind.READ, Kind.WRITE)
+                        volume.require_join_before_service(node)
                 cluster.end_faults()
 
 

@@ -119,20 +119,27 @@ def tolerate_command_failure():
 
 
 def inject_process_fault(context: Context) -> None:
-    """Kills, stops, pauses or cuts off a node, or kills all, and ends that fault. It needs proxies."""
+    """Kills, stops, pauses or cuts off a node, or kills all, and ends that fault. It needs proxies.
+
+    Only the end of a controller may close a client's connection.
+    """
     cluster, generator = context.cluster, context.generator
     node = generator.choice(cluster.nodes + cluster.controllers)
     fault = generator.choice(("kill", "kill", "kill all", "stop", "pause", "partition"))
-    if fault == "pause":
-        cluster.pause_nodes(node)
-    elif fault == "partition":
-        cluster.network.partition_nodes([node], cluster.nodes)
-    elif fault == "stop":
-        cluster.stop_nodes(node)
-    else:
-        cluster.kill_nodes(*([node] if fault == "kill" else cluster.nodes))
-    time.sleep(generator.choice((0, 0.5, 3)))
-    cluster.end_faults()
+    ended_nodes = {"kill": [node], "stop": [node], "kill all": cluster.nodes}.get(fault, [])
+    with contextlib.ExitStack() as permissions:
+        for volume in context.volumes:
+            permissions.enter_context(volume.permit_disconnects(*ended_nodes))
+        if fault == "pause":
+            cluster.pause_nodes(node)
+        elif fault == "partition":
+            cluster.network.partition_nodes([node], cluster.nodes)
+        elif fault == "stop":
+            cluster.stop_nodes(node)
+        else:
+            cluster.kill_nodes(*ended_nodes)
+        time.sleep(generator.choice((0, 0.5, 3)))
+        cluster.end_faults()
 
 
 def supersede_forced_attaches(volume):

@@ -31,16 +31,18 @@ def repair_without_controller(context: Context) -> None:
     volume, generator = start_volume(context), context.generator
     cluster = context.cluster
     lost_node, *survivors = context.shuffle_items(volume.list_members())
-    outcomes = Outcome.DISCONNECTED, Outcome.UNANSWERED, Outcome.EIO
+    # A paused controller answers late, and only one that outlives its requests' timeout fails them.
+    inject_fault, outcomes = generator.choice(
+        (
+            (cluster.kill_nodes, ()),
+            (cluster.pause_nodes, (Outcome.EIO, Outcome.UNANSWERED)),
+            (lambda node: cluster.network.partition_nodes([node], cluster.nodes), (Outcome.EIO,)),
+        )
+    )
     with volume.start_workload(flush_share=generator.choice((0, 0.02))):
         volume.wait_for_requests()
-        with volume.permit_outcomes(*outcomes):
-            faults = (
-                cluster.kill_nodes,
-                cluster.pause_nodes,
-                lambda node: cluster.network.partition_nodes([node], cluster.nodes),
-            )
-            generator.choice(faults)("controller-1")
+        with volume.permit_outcomes(Outcome.DISCONNECTED, *outcomes):
+            inject_fault("controller-1")
             cluster.kill_nodes(lost_node)
             wait_for_repair(context, volume, lost_node)
             if context.draw_boolean():
@@ -88,3 +90,34 @@ def isolate_controller_from_manager(context: Context) -> None:
         require_condition(is_serving, Promise.REPAIR_OWNER, "a serving controller was displaced")
     cluster.end_faults()
     wait_for_members(volume, set(cluster.replicas) - {drained_node})
+
+
+@register_episode(Promise.REPAIR_OWNER, Promise.FENCED_WRITES, weight=2)
+def interrupt_repair_owner(context: Context) -> None:
+    """Adds faults while the repair owner copies, and returns the volume's own node at a random time."""
+    volume, generator = start_volume(context), context.generator
+    cluster = context.cluster
+    lost_node = generator.choice(volume.list_members())
+    (target,) = set(cluster.replicas) - set(volume.list_members())
+    with volume.start_workload(queue_depth=64):
+        volume.create_snapshot()
+        volume.wait_for_requests()
+        cluster.set_disk_faults([target], "--latency", "100ms")
+        with volume.permit_disconnects("controller-1"):
+            cluster.kill_nodes("controller-1", lost_node)
+            volume.wait_for_rebuild(target)
+            context.count_mechanism("fault beside a repair owner")
+            for _ in range(generator.randint(0, 3)):
+                node = generator.choice(sorted(set(cluster.nodes) - {"controller-1", lost_node}))
+                generator.choice((cluster.kill_nodes, cluster.stop_nodes, cluster.pause_nodes))(node)
+                time.sleep(generator.uniform(0, 1))
+                cluster.resume_nodes(node)
+                cluster.start_nodes(node)
+                time.sleep(generator.uniform(0, 1))
+            # A repair owner that is cut off does not learn that the volume has returned.
+            cluster.network.partition_nodes(["controller-2"], context.draw_subset(cluster.managers))
+            cluster.start_nodes("controller-1")
+            volume.wait_until_serving()
+        volume.wait_for_requests()
+        cluster.end_faults()
+        volume.wait_until_healthy()

@@ -1,0 +1,26 @@
+# Second reading of the last checker changes
+
+This continues [the reading of 0.6.0's test changes](test-changes-0.6.md). A model that wrote none of these changes compared each with the promise that it checks.
+
+## A seed's lost marks
+
+Commit 61dc02ea let the simulator accept a lost block in a clone if its base had a lost mark there. That was **too wide** in three ways: the mark could be later than the seed, it counted on every disk of the clone,
+and the clone itself could have had the block intact. The last would hide a rebuild that leaves a seed's mark in place of good data, which is the very bug that seeds can introduce.
+
+The replay of seed 525453204123 shows what is unavoidable. The clone had lost an index page, its base had the same lost range, and so the rebuild rightly sent no mark of its own.
+
+The checker now copies the source's marks when it sees the clone request. A seed's mark counts only on that seed's disk, and only if another replica of the clone has reported the block as damaged or lost. The older rule for
+ordinary clones had the first fault too, and has the same correction. That seed and 6,000 fresh ones pass. `mark_of_a_base_excuses_only_its_own_seed_of_a_clone_that_has_lost_the_block` has one case for each of the three.
+
+## The episodes of 3ddc6c18, 94abe714 and 10e33e6c
+
+| Episode | Verdict | Now |
+|---|---|---|
+| `lose_members_beside_a_learner` | Its relaxation was needed, since a learner may catch up from its controller. But it then required nothing, and would have accepted a write that only a learner had acknowledged. | If any request succeeds, the learner must be a committed member. Only the round that kills the controller may close a connection. |
+| `lose_members_beside_a_seed` | Looser than "a seed never serves". It sent only reads, and passed if their data happened to be right. | The same rule, for reads and writes |
+| `move_clones_of_an_image` | Waiting for the drain's result instead of its command is right. It permitted closed connections throughout, also during the drains and the image's deletion. | They are permitted only while a controller is killed or stopped. That also tightens the episodes for backups, groups and schedules. |
+| `serve_from_former_learner`, `interrupt_defragmentation` | Both permitted closed connections in rounds in which the controller survives. | Only if it is killed |
+| `repair_without_controller` | It permitted `EIO` and missing replies for all three faults. | A killed controller may only close its connections, and one that is cut off must still answer in time. |
+| `report_loss_after_repair`, `isolate_controller_from_manager`, `pause_members_in_turn`, `damage_shared_blocks` | As strict as their promises | Unchanged |
+
+`interrupt_defragmentation` continues if no defragmentation starts, as on tmpfs. That is acceptable only because the summary counts the crashes that met one.
