@@ -9,6 +9,7 @@ from pathlib import Path
 
 from .checks import require_condition
 from .commands import BackgroundCommand, HarnessError, run_command, wait_until
+from .options import TARGET_DIRECTORY
 from .results import report_progress
 
 QEMU = "qemu-system-x86_64"
@@ -19,10 +20,10 @@ KERNEL_OPTION = (
     "/vmlinuz",
     "the guest's ROOT/boot/vmlinuz-VERSION, or a link to it",
 )
+# tools.sh unpacks packages here.
+UNPACKED_ROOT = TARGET_DIRECTORY / "tools/root"
 STEP_TIMEOUT_S = 600
-MODULE_PATTERN = (
-    r"(virtio(_ring|_pci.*|_blk|_net)?|(net_)?failover|nbd|xfs|libcrc32c|crc32c_generic)\.ko.*"
-)
+MODULE_PATTERN = r"(virtio(_ring|_pci.*|_blk|_net)?|(net_)?failover|nbd|xfs|libcrc32c|crc32c_generic|loop|overlay)\.ko.*"
 CONSOLE_TAIL_LENGTH = 1500
 
 
@@ -111,12 +112,17 @@ def build_initramfs(directory, kernel_path, steps_path, programs):
 
 def copy_program(program, root, guest_path):
     """Copies the program and its shared libraries. ldd fails on a static program."""
-    path = shutil.which(program)
+    directories = [UNPACKED_ROOT / name for name in ("bin", "sbin", "usr/bin", "usr/sbin")]
+    path = shutil.which(program, path=":".join(map(str, [*directories, os.environ["PATH"]])))
     shutil.copy(path, root / guest_path)
-    dependencies = subprocess.run(["ldd", path], capture_output=True, text=True).stdout
-    for library in re.findall(r"/(\S+) \(0x", dependencies):
-        (root / library).parent.mkdir(parents=True, exist_ok=True)
-        shutil.copy(f"/{library}", root / library)
+    patterns = ("lib/*-linux-gnu*", "usr/lib/*-linux-gnu*", "usr/lib/*/ceph")
+    library_path = ":".join(str(path) for glob in patterns for path in UNPACKED_ROOT.glob(glob))
+    environment = os.environ | {"LD_LIBRARY_PATH": library_path}
+    dependencies = subprocess.run(["ldd", path], capture_output=True, text=True, env=environment)
+    for library in re.findall(r"(/\S+) \(0x", dependencies.stdout):
+        destination = root / library.removeprefix(str(UNPACKED_ROOT)).lstrip("/")
+        destination.parent.mkdir(parents=True, exist_ok=True)
+        shutil.copy(library, destination)
 
 
 def get_module_directory(kernel_path):

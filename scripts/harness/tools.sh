@@ -84,6 +84,17 @@ download_packages() {
     apt-get "${options[@]}" install --download-only --no-install-recommends "$@"
 }
 
+# Unpacks QEMU and a guest's programs, and links its kernel at tools_directory/vmlinuz.
+unpack_guest_tools() {
+    unpack_tools qemu-system-x86_64:qemu-system-x86 busybox:busybox-static fio:fio
+    [[ ! -f $tools_directory/vmlinuz ]] || return 0
+    download_packages "$tools_directory/apt" linux-image-cloud-amd64 ||
+        exit_with_error "cannot download linux-image-cloud-amd64"
+    dpkg-deb --extract "$tools_directory"/apt/archives/linux-image-[0-9]*.deb "$tools_directory/kernel"
+    rm -r "$tools_directory/apt"
+    ln -sf "$tools_directory"/kernel/boot/vmlinuz-* "$tools_directory/vmlinuz"
+} >&2
+
 # Debian has no package of MinIO, the S3 server of the backup tests, and conda-forge has one.
 unpack_minio() {
     command -v minio >/dev/null && return

@@ -21,12 +21,8 @@ pub struct Arguments {
     /// The daemon's config file
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
-    /// Least severe level to log: error, warn, info, debug or trace
-    #[arg(long, value_name = "LEVEL", env = "PIPEVOL_LOG_LEVEL", default_value = "info")]
-    log_level: tracing::Level,
-    /// Format of the log on stderr
-    #[arg(long, value_name = "FORMAT", env = "PIPEVOL_LOG_FORMAT", default_value = "text")]
-    log_format: LogFormat,
+    #[command(flatten)]
+    log: LogArguments,
     /// Only check that the config file loads, and exit
     #[arg(long)]
     check: bool,
@@ -41,11 +37,44 @@ pub struct Arguments {
     stop_on_stdin_close: bool,
 }
 
+#[derive(clap::Args)]
+pub struct LogArguments {
+    /// Least severe level to log: error, warn, info, debug or trace
+    #[arg(long, value_name = "LEVEL", env = "PIPEVOL_LOG_LEVEL", default_value = "info")]
+    log_level: tracing::Level,
+    /// Format of the log on stderr
+    #[arg(long, value_name = "FORMAT", env = "PIPEVOL_LOG_FORMAT", default_value = "text")]
+    log_format: LogFormat,
+}
+
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum LogFormat {
     Text,
     /// One object on each line
     Json,
+}
+
+impl LogArguments {
+    pub fn run_with_logging(&self, run_service: impl FnOnce() -> Result<()>) -> Result<()> {
+        // Reporting a failed log write would panic when the disk that holds the log is full.
+        let subscriber = tracing_subscriber::fmt().log_internal_errors(false);
+        let subscriber = subscriber.with_writer(io::stderr).with_max_level(self.log_level);
+        match self.log_format {
+            LogFormat::Text => {
+                subscriber.init();
+                run_service()
+            }
+            LogFormat::Json => {
+                subscriber.json().flatten_event(true).with_span_list(false).init();
+                // The default hook and `main` would each print a line that is not JSON.
+                std::panic::set_hook(Box::new(|panic| tracing::error!("{panic}")));
+                run_service().inspect_err(|error| {
+                    tracing::error!("{error:#}");
+                    std::process::exit(1);
+                })
+            }
+        }
+    }
 }
 
 pub fn run(role: NodeRole, arguments: Arguments) -> Result<()> {
@@ -60,24 +89,7 @@ pub fn run(role: NodeRole, arguments: Arguments) -> Result<()> {
         );
         return check_config(role, &arguments.config);
     }
-    // Reporting a failed log write would panic when the disk that holds the log is full.
-    let subscriber = tracing_subscriber::fmt().log_internal_errors(false);
-    let subscriber = subscriber.with_writer(io::stderr).with_max_level(arguments.log_level);
-    match arguments.log_format {
-        LogFormat::Text => {
-            subscriber.init();
-            run_daemon(role, &arguments)
-        }
-        LogFormat::Json => {
-            subscriber.json().flatten_event(true).with_span_list(false).init();
-            // The default hook and `main` would each print a line that is not JSON.
-            std::panic::set_hook(Box::new(|panic| tracing::error!("{panic}")));
-            run_daemon(role, &arguments).inspect_err(|error| {
-                tracing::error!("{error:#}");
-                std::process::exit(1);
-            })
-        }
-    }
+    arguments.log.run_with_logging(|| run_daemon(role, &arguments))
 }
 
 fn check_config(role: NodeRole, path: &Path) -> Result<()> {
@@ -102,7 +114,7 @@ fn expand_descriptor_table() -> io::Result<()> {
 
 /// Keeps this process's memory allocations from waiting for the writeback of a file system that is mounted on
 /// one of its own volumes. Later threads inherit the state, and the loss of the capability.
-fn become_io_flusher() -> io::Result<()> {
+pub fn become_io_flusher() -> io::Result<()> {
     if let Err(error) = rustix::process::configure_io_flusher_behavior(true) {
         tracing::info!(%error, "mounting a volume on this host needs CAP_SYS_RESOURCE and Linux 5.6");
         return Ok(());

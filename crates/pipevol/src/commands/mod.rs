@@ -14,6 +14,7 @@ mod image;
 mod image_file;
 mod image_import;
 mod local_cluster;
+mod mapping;
 mod metadata;
 mod node;
 mod own_executable;
@@ -102,6 +103,7 @@ Example:
 Example:
   pipevol replica --config /var/lib/pipevol/replica.toml --log-format json")]
     Replica(daemon::Arguments),
+    Mapper(mapping::MapperArguments),
     Bench(Box<bench::Arguments>),
     Soak(soak::Arguments),
     /// Print a shell completion script
@@ -132,6 +134,7 @@ pub fn run(Arguments { command, context }: Arguments) -> Result<()> {
         Command::Manager(arguments) => daemon::run(NodeRole::Manager, arguments),
         Command::Controller(arguments) => daemon::run(NodeRole::Controller, arguments),
         Command::Replica(arguments) => daemon::run(NodeRole::Replica, arguments),
+        Command::Mapper(arguments) => mapping::run_mapper(arguments),
         Command::Bench(arguments) => bench::run(*arguments, &context),
         Command::Soak(arguments) => soak::run(arguments, &context),
         Command::Completions { shell } => print_completions(shell),

@@ -88,6 +88,8 @@ Examples:
     Detach {
         name: String,
     },
+    #[command(flatten)]
+    Mapping(super::mapping::Command),
     /// Grow a volume, attached or not
     #[command(after_help = "Example:\n  pipevol volume resize db --size 100G")]
     Resize {
@@ -304,6 +306,7 @@ pub async fn run(command: Command, client: &Client, context: &Context) -> Result
             show_progress(format!("Detaching {name}"), client.detach_volume(&name)).await?;
             context.print_message(&format!("Detached volume {name}"))
         }
+        Command::Mapping(command) => super::mapping::run(command, client, context).await,
         Command::Resize { name, size } => resize_volume(&name, size, client, context).await,
         Command::Set { name, settings } => update_settings(&name, settings, client, context).await,
         Command::Clone { source, name } => {
@@ -362,7 +365,11 @@ async fn resize_volume(
     let volume =
         show_progress(format!("Resizing {name}"), client.update_volume(name, &request)).await?;
     let size = format_size(volume.size_bytes);
-    let note = if volume.uri.is_some() { "; NBD clients see it when they reconnect" } else { "" };
+    let note = if volume.uri.is_some() {
+        "; a mapped device follows, and other NBD clients see it when they reconnect"
+    } else {
+        ""
+    };
     context.print_change(&volume, &format!("Resized volume {name} to {size}{note}"))
 }
 

@@ -1,4 +1,4 @@
-//! The `qemu-nbd` command of docs/clients.md.
+//! The `qemu-nbd` command that the manual of release 0.5.0 recommends.
 
 use std::process::Command;
 use std::time::Duration;
@@ -7,7 +7,8 @@ use pipevol_bench::{BlockClient, ClientError};
 
 use crate::harness::*;
 
-const MANUAL_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/clients.md");
+const PROXY_COMMAND: &str = "flock --no-fork /run/db.lock qemu-nbd --socket /run/db.sock \
+    --discard=unmap --image-opts driver=nbd,server.type=unix,server.path=PATH,reconnect-delay=60";
 
 fn wait_for_connection<T>(connect: impl Fn() -> Result<T, ClientError>) -> T {
     let mut client = None;
@@ -19,13 +20,10 @@ fn wait_for_connection<T>(connect: impl Fn() -> Result<T, ClientError>) -> T {
 fn proxy_does_not_resend_a_write_of_its_previous_client() {
     let cluster = TestCluster::start();
     let volume = cluster.create_volume();
-    let manual = std::fs::read_to_string(MANUAL_PATH).unwrap();
-    let mut code_blocks = manual.split("```").filter_map(|block| block.strip_prefix("sh\n"));
     let directory = cluster.get_directory().display().to_string();
-    let command = code_blocks.find(|block| block.contains("qemu-nbd --socket")).unwrap();
     let socket_path = volume.uri.split_once("socket=").unwrap().1;
     let script =
-        format!("exec {}", command.replace("/run", &directory).replace("PATH", socket_path));
+        format!("exec {}", PROXY_COMMAND.replace("/run", &directory).replace("PATH", socket_path));
     let start_proxy = || ChildProcess::spawn(Command::new("sh").args(["-c", &script]));
     let uri = format!("nbd+unix:///?socket={directory}/db.sock");
 

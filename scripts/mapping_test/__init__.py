@@ -1,0 +1,1 @@
+"""Tests of mapped devices, with every daemon in an emulated guest."""
