@@ -82,9 +82,7 @@ map_volume() {
     [ -n "$1" ] || [ "$(pipevol volume map db --node controller-1)" = $DEVICE ]
     [ "$(pipevol volume map db)" = $DEVICE ]
     [ "$(cat $ATTRIBUTES/queue/write_cache)" = "write back" ]
-    [ "$(cat $ATTRIBUTES/queue/io_timeout)" = $((IO_TIMEOUT_S + 5))000 ]
-    # The kernel uses at most one queue for each CPU.
-    [ "$(ls $ATTRIBUTES/mq | wc -l)" = "$(nproc)" ]
+    wait_until has_request_timer
     has_sector_count $((64 * 2048))
 }
 
@@ -164,17 +162,15 @@ stop_controller() {
     start_nodes --only controller-1
 }
 
-has_kernel_timeout() {
-    dmesg | grep 'Connection timed out' > /dev/null
-}
-
-# The kernel sends the requests again, and the controller then finds the first copies in the old sockets.
+# The requests' timers expire, but the kernel must keep the socket.
 pause_controller() {
     pid=$(get_node_pid controller-1)
-    dmesg -c | { ! grep -E 'I/O error|EXT4-fs error'; }
+    reconnect_count=$(dmesg | grep -c 'reconnected socket')
     kill -STOP "$pid"
-    wait_until has_kernel_timeout
+    sleep 6
     kill -CONT "$pid"
+    wait_for_load
+    [ "$(dmesg | grep -c 'reconnected socket')" = "$reconnect_count" ]
 }
 
 kill_replica() {
@@ -236,23 +232,43 @@ check_refusals() {
     pipevol volume unmap other > /dev/null
 }
 
-has_request_timeout() {
-    [ "$(cat $ATTRIBUTES/queue/io_timeout)" = "$1" ]
+has_request_timer() {
+    [ "$(cat $ATTRIBUTES/queue/io_timeout)" = 2000 ]
 }
 
-# Requests fail once the controller is absent for the I/O timeout, and succeed when it is back.
+set_io_timeout() {
+    pipevol volume set db --io-timeout "$1s" > /dev/null
+    wait_until grep "\"secs\":$1," /run/pipevol-mapper/nbd16.json
+}
+
+# Requests fail once the controller is absent or paused for the I/O timeout, and succeed when it is back.
 check_outage() {
-    pipevol volume set db --io-timeout 3s > /dev/null
-    wait_until has_request_timeout 8000
+    set_io_timeout 3
     write_block before 2> /dev/null
-    end_controller
-    wait_until has_state reconnecting
-    expect_error "Input/output error" write_block during
+    pid=$(get_node_pid controller-1)
+    kill -STOP "$pid"
+    expect_error "Input/output error" write_block abandoned
+    kill -CONT "$pid"
+    wait_until write_block later
+    sleep 1
+    [ "$(read_block)" = later ]
+
+    # One write is outstanding at the crash, and the mapper restarts during the outage.
+    kill -STOP "$pid"
+    expect_error "Input/output error" write_block outstanding &
+    writer_pid=$!
+    wait_until grep -v ' 0$' $ATTRIBUTES/inflight
+    end_process KILL "$(cat /tmp/mapper.pid)"
+    end_process KILL "$pid"
+    start_mapper
+    wait $writer_pid
+    has_state reconnecting
+    expect_error "Input/output error" write_block new
     start_nodes --only controller-1
+    set_io_timeout "$IO_TIMEOUT_S"
     wait_until has_state connected
-    pipevol volume set db --io-timeout "${IO_TIMEOUT_S}s" > /dev/null
-    wait_until has_request_timeout $((IO_TIMEOUT_S + 5))000
-    [ "$(read_block)" = before ]
+    wait_until has_request_timer
+    [ "$(read_block)" = later ]
 }
 
 # The volume goes to another node and returns, to the same socket path.

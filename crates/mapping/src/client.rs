@@ -33,8 +33,8 @@ impl MapperClient {
         Ok(self.list_devices().await?.into_iter().find(|device| device.name == name))
     }
 
-    /// Checks the export's size and the device's health now, as the mapper does each second. A busy
-    /// device that has just reconnected keeps its size for one request timeout.
+    /// Checks the export's size and the device's health now, as the mapper does each second. A resize
+    /// waits for the outstanding requests, so a stalled device can still have its old size.
     pub async fn refresh_device(&self, name: &str) -> Result<Device, MapError> {
         self.call_mapper(Request::Refresh { name: name.into() }).await
     }

@@ -1,66 +1,38 @@
 //! One mapped device: keeps it connected to its export, and removes it.
 //!
-//! The kernel sends a request again only at its request timeout, and shuts down the request's old socket
-//! first. A controller never lets a write from a socket that is shut down replace a later one, so a
-//! repeated request is safe.
+//! A device has one socket and no request timeout. The kernel then never repeats a request of a live socket.
+//! It repeats one whose socket has been replaced, at the next tick of that request's timer, and has shut
+//! down the old socket before. A controller never lets a write from such a socket replace a later one.
+//!
+//! With several sockets the kernel can do neither, and can lose replies: see journal/volume-map.md.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
-use std::thread::sleep;
+use std::sync::Arc;
+use std::thread::{self, JoinHandle, sleep};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
 use rustix::fs::OFlags;
-use serde::{Deserialize, Serialize};
 
 use crate::export::{ExportAddress, ExportIdentity, ExportProperties};
 use crate::messages::{Device, ErrorKind, Health, MapError};
 use crate::netlink::{NbdDriver, Setting};
+use crate::records::{MappingRecord, SavedState};
 use crate::sysfs::DeviceIndex;
 
-const BACKEND_PREFIX: &str = "pipevol:";
 /// NBD cannot announce a resize, so the mapper asks.
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// Also the least time from a socket's death to its replacement. The kernel's receiver of the old socket
 /// must have ended by then, because it would continue a reply on the new one.
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(100);
-/// Lets the controller's error at the I/O timeout arrive before the kernel repeats the request.
-const REQUEST_TIMEOUT_MARGIN: Duration = Duration::from_secs(5);
-/// udev opens a device briefly after each change.
-const LAST_CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
-const LAST_CLOSE_POLL_INTERVAL: Duration = Duration::from_millis(20);
-
-/// What a device maps. It is the device's backend identifier, which later releases must still parse.
-#[derive(Serialize, Deserialize)]
-pub struct MappingRecord {
-    pub uri: String,
-    pub identity: ExportIdentity,
-}
-
-impl MappingRecord {
-    pub fn encode(&self) -> String {
-        format!("{BACKEND_PREFIX}{}", serde_json::to_string(self).expect("the record is JSON"))
-    }
-
-    fn decode(backend: &str) -> Option<Self> {
-        serde_json::from_str(backend.strip_prefix(BACKEND_PREFIX)?).ok()
-    }
-}
-
-pub fn build_timeout_settings(io_timeout: Duration) -> [Setting<'static>; 2] {
-    let round_up = |duration: Duration| duration.as_millis().div_ceil(1000) as u64;
-    [
-        Setting::RequestTimeoutSeconds(round_up(io_timeout + REQUEST_TIMEOUT_MARGIN)),
-        Setting::ReconnectTimeoutSeconds(round_up(io_timeout)),
-    ]
-}
-
-/// The file holds the reason, and keeps a device failed across a restart of the mapper.
-pub fn get_failure_marker_path(state_directory: &Path, index: DeviceIndex) -> PathBuf {
-    state_directory.join(format!("nbd{}.failed", index.0))
-}
+/// Bounds the pause after a reconnect. At each tick, the kernel also logs a line about the request.
+const REQUEST_TIMER: Duration = Duration::from_secs(2);
+/// How long a command waits for the kernel, or for udev, which opens a device briefly after each change.
+const SETTLE_TIMEOUT: Duration = Duration::from_secs(2);
+const SETTLE_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 pub struct MappedDevice {
     pub index: DeviceIndex,
@@ -68,28 +40,32 @@ pub struct MappedDevice {
     pub identity: ExportIdentity,
     driver: NbdDriver,
     backend: String,
-    failure_marker_path: PathBuf,
+    state_path: PathBuf,
     /// Never held across a call that can block.
     status: Mutex<Status>,
     link_died: Condvar,
     /// Serializes refreshes.
-    configuration: Mutex<Configuration>,
-    /// Separate from `configuration`, because an unmap can block until the device has reconnected.
+    supervision: Mutex<Supervision>,
+    /// Separate from `supervision`, because an unmap can block until the device has reconnected.
     unmap_lock: Mutex<()>,
 }
 
 struct Status {
     health: Health,
     size_bytes: u64,
-    /// The latest death of a socket that is not replaced yet.
+    /// Present until the dead socket is replaced.
     link_died_at: Option<Instant>,
     is_removed: bool,
 }
 
-#[derive(Default)]
-struct Configuration {
-    io_timeout: Option<Duration>,
-    reconnected_at: Option<Instant>,
+struct Supervision {
+    saved: SavedState,
+    unreachable_since: Option<Instant>,
+    /// Whether the kernel has the timeouts of a working device.
+    has_timeouts: bool,
+    has_request_timer: bool,
+    /// Runs the changes that wait for the outstanding requests, which may need a reconnect first.
+    queue_update: Option<JoinHandle<Result<(), MapError>>>,
 }
 
 impl MappedDevice {
@@ -101,28 +77,33 @@ impl MappedDevice {
     ) -> Result<Option<Self>, MapError> {
         let Some(backend) = index.read_backend()? else { return Ok(None) };
         let Some(record) = MappingRecord::decode(&backend) else { return Ok(None) };
-        let failure_marker_path = get_failure_marker_path(state_directory, index);
-        let health = match fs::read_to_string(&failure_marker_path) {
-            Ok(reason) => Health::Failed { reason },
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Health::Connected,
-            Err(error) => return Err(error.into()),
-        };
+        let state_path = SavedState::get_path(state_directory, index);
+        let saved = SavedState::load(&state_path);
+        let health =
+            saved.failure.clone().map_or(Health::Connected, |reason| Health::Failed { reason });
         let size_bytes = index.read_size_bytes()?;
+        let supervision = Supervision {
+            saved,
+            unreachable_since: None,
+            has_timeouts: false,
+            has_request_timer: false,
+            queue_update: None,
+        };
         Ok(Some(Self {
             index,
             address: ExportAddress::parse(&record.uri)?,
             identity: record.identity,
             driver,
             backend,
-            failure_marker_path,
+            state_path,
             status: Status { health, size_bytes, link_died_at: None, is_removed: false }.into(),
             link_died: Condvar::new(),
-            configuration: Mutex::default(),
+            supervision: supervision.into(),
             unmap_lock: Mutex::default(),
         }))
     }
 
-    /// The previous mapper may have ended during an unmap, and a socket may have died since.
+    /// The previous mapper may have ended during an unmap, and the socket may have died since.
     pub fn resume_after_restart(&self) {
         if let Err(error) = self.reconfigure(&[Setting::RemoveOnClose(false)]) {
             tracing::warn!(%error, "cannot adopt a device");
@@ -157,7 +138,7 @@ impl MappedDevice {
     }
 
     /// Returns once the device is removed.
-    pub fn supervise(&self) {
+    pub fn supervise(self: &Arc<Self>) {
         while !self.is_removed() {
             self.refresh();
             let mut status = self.status.lock();
@@ -168,81 +149,134 @@ impl MappedDevice {
         }
     }
 
+    pub fn refresh_and_wait(self: &Arc<Self>) {
+        self.refresh();
+        wait_until_settled(|| {
+            self.supervision.lock().queue_update.as_ref().is_none_or(JoinHandle::is_finished)
+        });
+    }
+
     /// Brings the device in line with its export, and updates its health.
-    pub fn refresh(&self) {
-        let mut configuration = self.configuration.lock();
-        if matches!(self.status.lock().health, Health::Failed { .. }) {
-            return;
-        }
-        let health = match self.follow_export(&mut configuration) {
-            Ok(()) => Health::Connected,
-            Err(MapError { kind: ErrorKind::WrongExport, message }) => self.fail_device(message),
-            Err(error) => Health::Reconnecting { reason: error.message },
+    fn refresh(self: &Arc<Self>) {
+        let (mut supervision, started_at) = (self.supervision.lock(), Instant::now());
+        let health = match supervision.saved.failure.clone() {
+            Some(reason) => Health::Failed { reason },
+            None => match self.follow_export(&mut supervision) {
+                Ok(()) => Health::Connected,
+                Err(MapError { kind: ErrorKind::WrongExport, message }) => {
+                    self.record_failure(&mut supervision.saved, &message)
+                }
+                Err(error) => Health::Reconnecting { reason: error.message },
+            },
         };
+        let unreachable_since = supervision.unreachable_since.unwrap_or(started_at);
+        supervision.unreachable_since = (health != Health::Connected).then_some(unreachable_since);
+        let is_expired = |since: Instant| since.elapsed() >= supervision.saved.io_timeout;
+        if supervision.saved.failure.is_some()
+            || supervision.unreachable_since.is_some_and(is_expired)
+        {
+            self.fail_requests(&mut supervision);
+        }
         if std::mem::replace(&mut self.status.lock().health, health.clone()) != health {
             let (name, path) = (&self.address.name, self.index.get_device_path());
             tracing::info!(name, ?path, ?health, "health changed");
         }
     }
 
-    fn follow_export(&self, configuration: &mut Configuration) -> Result<(), MapError> {
+    fn follow_export(self: &Arc<Self>, supervision: &mut Supervision) -> Result<(), MapError> {
         let properties = self.address.query_properties()?;
         properties.check_identity(self.identity)?;
-        if configuration.io_timeout != Some(properties.io_timeout) {
-            self.reconfigure(&build_timeout_settings(properties.io_timeout))?;
-            configuration.io_timeout = Some(properties.io_timeout);
+        if !supervision.has_timeouts || supervision.saved.io_timeout != properties.io_timeout {
+            self.reconfigure(&[
+                Setting::RequestTimeout(Duration::ZERO),
+                Setting::ReconnectTimeout(properties.io_timeout),
+            ])?;
+            (supervision.has_timeouts, supervision.has_request_timer) = (true, false);
+            supervision.saved.io_timeout = properties.io_timeout;
+            self.save_state(&supervision.saved);
         }
         let link_died_at = self.status.lock().link_died_at;
         if let Some(died_at) = link_died_at {
-            self.replace_dead_sockets(died_at)?;
-            configuration.reconnected_at = Some(Instant::now());
+            self.replace_socket(died_at)?;
         }
-        self.apply_size(&properties, configuration)
+        self.start_queue_update(supervision, properties)
     }
 
-    fn replace_dead_sockets(&self, died_at: Instant) -> Result<(), MapError> {
+    fn replace_socket(&self, died_at: Instant) -> Result<(), MapError> {
         sleep(RECONNECT_INTERVAL.saturating_sub(died_at.elapsed()));
-        let sockets = self.address.open_connections(self.identity)?;
+        let socket = self.address.open_connection(self.identity)?;
         if self.status.lock().link_died_at != Some(died_at) {
-            return Err(ErrorKind::ExportUnavailable.with_message("the connections are closing"));
+            return Err(ErrorKind::ExportUnavailable.with_message("the connection has just closed"));
         }
-        self.reconfigure(&[Setting::Sockets(&sockets)])?;
+        self.reconfigure(&[Setting::Socket(&socket)])?;
         self.status.lock().link_died_at.take_if(|time| *time == died_at);
         Ok(())
     }
 
-    fn apply_size(
-        &self,
-        properties: &ExportProperties,
-        configuration: &Configuration,
+    fn start_queue_update(
+        self: &Arc<Self>,
+        supervision: &mut Supervision,
+        properties: ExportProperties,
     ) -> Result<(), MapError> {
-        if properties.size_bytes <= self.status.lock().size_bytes {
-            return Ok(());
-        }
-        // Linux 6.12 drains the device for a resize, and no device can reconnect meanwhile. The requests
-        // of a dead socket would prolong that until their timeout.
-        let request_timeout = properties.io_timeout + REQUEST_TIMEOUT_MARGIN;
-        if configuration.reconnected_at.is_some_and(|time| time.elapsed() < request_timeout)
-            && self.index.has_inflight_requests()?
+        if let Some(update) = supervision.queue_update.take_if(|update| update.is_finished())
+            && let Ok(Err(error)) = update.join()
         {
-            return Ok(());
+            tracing::warn!(name = self.address.name, %error, "cannot update the device's queue");
+            supervision.has_timeouts = false;
         }
-        self.reconfigure(&[Setting::SizeBytes(properties.size_bytes)])?;
-        self.status.lock().size_bytes = properties.size_bytes;
-        tracing::info!(name = self.address.name, size_bytes = properties.size_bytes, "resized");
+        let has_grown = properties.size_bytes > self.status.lock().size_bytes;
+        if supervision.queue_update.is_none() && (has_grown || !supervision.has_request_timer) {
+            let device = self.clone();
+            supervision.queue_update = Some(thread::Builder::new().spawn(move || {
+                if has_grown {
+                    device.grow_device(&properties)?;
+                }
+                device.index.set_request_timer(REQUEST_TIMER)?;
+                Ok(device.index.disable_scheduler()?)
+            })?);
+            supervision.has_request_timer = true;
+        }
+        Ok(())
+    }
+
+    /// Linux 6.12 waits for the outstanding requests during a resize, and no device can reconnect meanwhile.
+    /// Those requests therefore need a timeout, but not the short timer.
+    fn grow_device(&self, properties: &ExportProperties) -> Result<(), MapError> {
+        let (size_bytes, timeout) = (properties.size_bytes, properties.get_reply_timeout());
+        self.index.set_request_timer(timeout)?;
+        self.reconfigure(&[Setting::RequestTimeout(timeout)])?;
+        // The driver applies the size first.
+        self.reconfigure(&[
+            Setting::SizeBytes(size_bytes),
+            Setting::RequestTimeout(Duration::ZERO),
+        ])?;
+        self.status.lock().size_bytes = size_bytes;
+        tracing::info!(name = self.address.name, size_bytes, "resized");
         Ok(())
     }
 
     /// A disconnect would free the device's number, and a stale path could then lead to another volume.
-    fn fail_device(&self, cause: String) -> Health {
-        let reason = format!("{cause}, so the volume may have changed; unmap it and map it again");
-        let result = self.reconfigure(&[Setting::ReconnectTimeoutSeconds(0)]).and_then(|()| {
-            Ok(pipevol_files::replace_private_file(&self.failure_marker_path, &reason)?)
-        });
-        if let Err(error) = result {
-            tracing::warn!(%error, "cannot record the failure of a device");
+    fn fail_requests(&self, supervision: &mut Supervision) {
+        supervision.has_timeouts = false;
+        let settings =
+            [Setting::RequestTimeout(REQUEST_TIMER), Setting::ReconnectTimeout(Duration::ZERO)];
+        if let Err(error) = self.reconfigure(&settings) {
+            tracing::warn!(name = self.address.name, %error, "cannot fail the device's requests");
         }
+    }
+
+    fn record_failure(&self, saved: &mut SavedState, cause: &str) -> Health {
+        let reason = format!("{cause}, so the volume may have changed; unmap it and map it again");
+        saved.failure = Some(reason.clone());
+        self.save_state(saved);
         Health::Failed { reason }
+    }
+
+    /// A full /run must not keep a device from reconnecting.
+    fn save_state(&self, saved: &SavedState) {
+        if let Err(error) = saved.save(&self.state_path) {
+            tracing::warn!(name = self.address.name, %error, "cannot save the device's state");
+        }
     }
 
     /// The kernel removes the device only if this close is the last, so no opener in any namespace is missed.
@@ -271,11 +305,7 @@ impl MappedDevice {
         }
         self.reconfigure(&[Setting::RemoveOnClose(true)])?;
         drop(file);
-        let started_at = Instant::now();
-        while !self.is_removed() && started_at.elapsed() < LAST_CLOSE_TIMEOUT {
-            sleep(LAST_CLOSE_POLL_INTERVAL);
-        }
-        if self.is_removed() {
+        if wait_until_settled(|| self.is_removed()) {
             return Ok(());
         }
         self.reconfigure(&[Setting::RemoveOnClose(false)])?;
@@ -293,4 +323,16 @@ impl MappedDevice {
             ErrorKind::Internal.with_message(message)
         })
     }
+}
+
+/// Returns whether `is_settled` became true in time.
+fn wait_until_settled(is_settled: impl Fn() -> bool) -> bool {
+    let started_at = Instant::now();
+    while !is_settled() {
+        if started_at.elapsed() >= SETTLE_TIMEOUT {
+            return false;
+        }
+        sleep(SETTLE_POLL_INTERVAL);
+    }
+    true
 }

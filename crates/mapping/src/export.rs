@@ -16,9 +16,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::messages::{ErrorKind, MapError};
 
-/// The kernel gives each connection a queue of 128 requests.
-const CONNECTION_COUNT: usize = 4;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+const REPLY_TIMEOUT_MARGIN: Duration = Duration::from_secs(5);
 /// The default holds only about 50 writes.
 const SEND_BUFFER_BYTES: usize = 2 << 20;
 /// The backend identifier contains the URI, and the kernel prints it into one page without a check.
@@ -66,13 +65,14 @@ impl ExportAddress {
         Ok(self.negotiate(wire::OPT_INFO)?.1)
     }
 
-    /// Returns sockets in the transmission phase, each of which has shown the identity `expected`.
-    pub fn open_connections(&self, expected: ExportIdentity) -> Result<Vec<UnixStream>, MapError> {
-        let open_connection = |_| {
-            let (socket, properties) = self.negotiate(wire::OPT_GO)?;
-            properties.check_identity(expected).map(|()| socket)
-        };
-        (0..CONNECTION_COUNT).map(open_connection).collect()
+    /// Returns a socket in the transmission phase, which has shown the identity `expected`.
+    pub fn open_connection(&self, expected: ExportIdentity) -> Result<UnixStream, MapError> {
+        let (socket, properties) = self.negotiate(wire::OPT_GO)?;
+        properties.check_identity(expected)?;
+        // The kernel obeys both timeouts, and takes their expiry for the socket's failure.
+        socket.set_read_timeout(None)?;
+        socket.set_write_timeout(Some(properties.get_reply_timeout()))?;
+        Ok(socket)
     }
 
     fn negotiate(&self, option: u32) -> Result<(UnixStream, ExportProperties), MapError> {
@@ -86,8 +86,6 @@ impl ExportAddress {
             answer_greeting(&mut socket)?;
             // The default name reaches even an export that has replaced this one under another name.
             let details = request_export(&mut socket, option, "")?;
-            // The kernel would take the timeout of an idle socket for its failure.
-            socket.set_read_timeout(None)?;
             Ok((socket, details))
         };
         let (socket, details) = run_handshake().map_err(|error| match error {
@@ -112,6 +110,11 @@ impl ExportAddress {
 }
 
 impl ExportProperties {
+    /// A working controller answers within this time, if only with an error.
+    pub fn get_reply_timeout(&self) -> Duration {
+        self.io_timeout + REPLY_TIMEOUT_MARGIN
+    }
+
     pub fn check_identity(&self, expected: ExportIdentity) -> Result<(), MapError> {
         if self.identity == expected {
             return Ok(());
@@ -182,19 +185,18 @@ mod tests {
     }
 
     #[test]
-    fn every_connection_must_show_the_expected_export_id() {
+    fn connection_must_show_the_export_id_itself() {
         for (last_export_id, expected) in [
-            (Some(3), Ok(CONNECTION_COUNT)),
+            (Some(3), Ok(())),
             (Some(4), Err(ErrorKind::WrongExport)),
             (None, Err(ErrorKind::ExportUnavailable)),
         ] {
             let directory = tempfile::tempdir().unwrap();
-            let export_ids = [vec![Some(3); CONNECTION_COUNT], vec![last_export_id]].concat();
-            let address = start_server(directory.path(), export_ids);
+            let address = start_server(directory.path(), vec![Some(3), last_export_id]);
             let properties = address.query_properties().unwrap();
             assert_eq!((properties.identity, properties.io_timeout.as_millis()), (IDENTITY, 9));
-            let result = address.open_connections(IDENTITY);
-            assert_eq!(result.map(|sockets| sockets.len()).map_err(|error| error.kind), expected);
+            let result = address.open_connection(IDENTITY);
+            assert_eq!(result.map(drop).map_err(|error| error.kind), expected);
         }
     }
 

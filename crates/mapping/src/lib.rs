@@ -1,7 +1,7 @@
 //! Block devices for the NBD exports of this host.
 //!
 //! The kernel's NBD driver talks to the controller directly. The *mapper* ([`run_mapper`]) is a
-//! privileged service outside the data path: it creates devices, replaces their dead sockets and passes
+//! privileged service outside the data path: it creates devices, replaces a dead socket and passes
 //! on resizes. Commands and the CSI plugin reach it through a [`MapperClient`].
 //!
 //! The mapper has no cluster credential. It learns an export's id, size and I/O timeout in the NBD
@@ -13,6 +13,7 @@ mod device;
 mod export;
 mod messages;
 mod netlink;
+mod records;
 mod registry;
 mod server;
 mod sysfs;

@@ -3,6 +3,7 @@
 use std::io;
 use std::os::fd::AsRawFd;
 use std::os::unix::net::UnixStream;
+use std::time::Duration;
 
 use neli::consts::nl::NlmF;
 use neli::consts::socket::NlFamily;
@@ -46,12 +47,13 @@ pub enum Setting<'a> {
     SizeBytes(u64),
     /// The export's transmission flags. With `NBD_FLAG_SEND_FLUSH`, the device has a volatile write cache.
     ServerFlags(u16),
-    /// The age at which the kernel shuts down a request's socket, and then sends the request again.
-    RequestTimeoutSeconds(u64),
-    /// How long a request waits while no socket is alive.
-    ReconnectTimeoutSeconds(u64),
-    /// A configured device takes one for each dead socket, and ignores the others.
-    Sockets(&'a [UnixStream]),
+    /// The age at which the kernel shuts down a request's socket, and queues the request again. Zero
+    /// disables that. The setting also resets the device's request timer, at zero to 30 s.
+    RequestTimeout(Duration),
+    /// How long a request waits while the socket is dead.
+    ReconnectTimeout(Duration),
+    /// A configured device ignores it unless its socket is dead.
+    Socket(&'a UnixStream),
     /// Whether the last close removes the device.
     RemoveOnClose(bool),
 }
@@ -148,25 +150,27 @@ impl Setting<'_> {
         match self {
             Self::SizeBytes(size_bytes) => build_attribute(ATTR_SIZE_BYTES, size_bytes),
             Self::ServerFlags(flags) => build_attribute(ATTR_SERVER_FLAGS, u64::from(flags)),
-            Self::RequestTimeoutSeconds(seconds) => build_attribute(ATTR_TIMEOUT, seconds),
-            Self::ReconnectTimeoutSeconds(seconds) => {
-                build_attribute(ATTR_DEAD_CONN_TIMEOUT, seconds)
+            Self::RequestTimeout(timeout) => build_attribute(ATTR_TIMEOUT, count_seconds(timeout)),
+            Self::ReconnectTimeout(timeout) => {
+                build_attribute(ATTR_DEAD_CONN_TIMEOUT, count_seconds(timeout))
             }
             Self::RemoveOnClose(is_enabled) => {
                 let close_flag = if is_enabled { CFLAG_DISCONNECT_ON_CLOSE } else { 0 };
                 build_attribute(ATTR_CLIENT_FLAGS, CFLAG_DESTROY_ON_DISCONNECT | close_flag)
             }
-            Self::Sockets(sockets) => {
-                let mut list = build_attribute(ATTR_SOCKETS, ())?;
-                for socket in sockets {
-                    let descriptor = build_attribute(SOCK_FD, socket.as_raw_fd())?;
-                    let item = build_attribute(SOCK_ITEM, ())?.nest(&descriptor);
-                    list = list.nest(&item.map_err(convert_error)?).map_err(convert_error)?;
-                }
-                Ok(list)
+            Self::Socket(socket) => {
+                let descriptor = build_attribute(SOCK_FD, socket.as_raw_fd())?;
+                let item =
+                    build_attribute(SOCK_ITEM, ())?.nest(&descriptor).map_err(convert_error)?;
+                build_attribute(ATTR_SOCKETS, ())?.nest(&item).map_err(convert_error)
             }
         }
     }
+}
+
+/// Rounds up.
+fn count_seconds(duration: Duration) -> u64 {
+    duration.as_millis().div_ceil(1000) as u64
 }
 
 /// The driver's `NBD_CMD_LINK_DEAD` notifications.

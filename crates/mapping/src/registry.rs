@@ -1,6 +1,5 @@
 //! The devices of this host, by name.
 
-use std::fs;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -9,10 +8,11 @@ use std::thread;
 use parking_lot::{Mutex, MutexGuard};
 use pipevol_frontend::nbd::wire::FLAG_CAN_MULTI_CONN;
 
-use crate::device::{MappedDevice, MappingRecord, build_timeout_settings, get_failure_marker_path};
+use crate::device::MappedDevice;
 use crate::export::{ExportAddress, ExportIdentity, ExportProperties};
 use crate::messages::{Device, ErrorKind, Health, MapError, MapRequest};
 use crate::netlink::{NbdDriver, Setting};
+use crate::records::{MappingRecord, SavedState};
 use crate::sysfs::{DeviceIndex, list_indexes};
 
 /// The driver creates the lower ones when it is loaded, and other programs expect them.
@@ -61,7 +61,7 @@ impl Registry {
             Some(device) => device,
             None => self.create_device(&request.uri, &address, &properties)?,
         };
-        device.refresh();
+        device.refresh_and_wait();
         let info = device.get_info();
         if device.identity != identity || matches!(info.health, Health::Failed { .. }) {
             return Err(ErrorKind::Conflict.with_message(format!(
@@ -78,7 +78,7 @@ impl Registry {
         let device = self.find_device(name).ok_or_else(|| {
             ErrorKind::NotMapped.with_message(format!("volume {name} is not mapped on this host"))
         })?;
-        device.refresh();
+        device.refresh_and_wait();
         Ok(device.get_info())
     }
 
@@ -97,25 +97,28 @@ impl Registry {
         properties: &ExportProperties,
     ) -> Result<Arc<MappedDevice>, MapError> {
         let name = &address.name;
+        // There, the spare socket that a restarted mapper offers would displace the device's.
         if properties.flags & FLAG_CAN_MULTI_CONN == 0 {
             return Err(ErrorKind::InvalidArgument.with_message(format!(
                 "{name} is attached with --single-connection; detach it first"
             )));
         }
-        let sockets = address.open_connections(properties.identity)?;
+        let socket = address.open_connection(properties.identity)?;
         let mut devices = self.lock_devices();
         if let Some(device) = devices.iter().find(|device| device.address.name == *name) {
             return Ok(device.clone());
         }
-        let index = self.allocate_index()?;
+        let index = allocate_index()?;
+        let state = SavedState { io_timeout: properties.io_timeout, failure: None };
+        state.save(&SavedState::get_path(&self.state_directory, index))?;
         let backend = MappingRecord { uri: uri.into(), identity: properties.identity }.encode();
-        let mut settings = vec![
+        let settings = [
             Setting::SizeBytes(properties.size_bytes),
             Setting::ServerFlags(properties.flags),
             Setting::RemoveOnClose(false),
-            Setting::Sockets(&sockets),
+            Setting::ReconnectTimeout(properties.io_timeout),
+            Setting::Socket(&socket),
         ];
-        settings.extend(build_timeout_settings(properties.io_timeout));
         let path = index.get_device_path();
         let create_error = |reason: String| {
             ErrorKind::Internal.with_message(format!("cannot create {}: {reason}", path.display()))
@@ -126,20 +129,8 @@ impl Registry {
         let device = device.ok_or_else(|| create_error("it needs Linux 5.14 or later".into()))?;
         let device = start_supervisor(device)?;
         devices.push(device.clone());
-        drop(devices);
         tracing::info!(name, ?path, export_id = properties.identity.export_id, "mapped");
-        index.disable_scheduler()?;
         Ok(device)
-    }
-
-    fn allocate_index(&self) -> io::Result<DeviceIndex> {
-        let existing = list_indexes()?;
-        let index = (FIRST_INDEX..).map(DeviceIndex).find(|index| !existing.contains(index));
-        let index = index.expect("the range is longer than any list");
-        match fs::remove_file(get_failure_marker_path(&self.state_directory, index)) {
-            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
-            _ => Ok(index),
-        }
     }
 
     fn find_device(&self, name: &str) -> Option<Arc<MappedDevice>> {
@@ -152,6 +143,12 @@ impl Registry {
         devices.retain(|device| !device.is_removed());
         devices
     }
+}
+
+fn allocate_index() -> io::Result<DeviceIndex> {
+    let existing = list_indexes()?;
+    let index = (FIRST_INDEX..).map(DeviceIndex).find(|index| !existing.contains(index));
+    Ok(index.expect("the range is longer than any list"))
 }
 
 fn start_supervisor(device: MappedDevice) -> io::Result<Arc<MappedDevice>> {

@@ -21,7 +21,7 @@ const CLIENT_TIMEOUT: Duration = Duration::from_secs(10);
 const LISTEN_BACKLOG: i32 = 128;
 
 /// Serves until the process ends, which it may do at any time: devices keep their connections.
-/// The directory of `socket_path` also receives a lock file, and a marker for each failed device.
+/// The directory of `socket_path` also receives a lock file, and a state file for each device.
 pub fn run_mapper(socket_path: &Path) -> io::Result<Infallible> {
     let directory = socket_path.with_file_name(".");
     pipevol_files::create_private_directory(&directory)?;

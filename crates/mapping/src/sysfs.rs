@@ -3,6 +3,7 @@
 use std::fs;
 use std::io;
 use std::path::PathBuf;
+use std::time::Duration;
 
 const BLOCK_DIRECTORY: &str = "/sys/block";
 pub const SECTOR_BYTES: u64 = 512;
@@ -40,11 +41,13 @@ impl DeviceIndex {
         Ok(self.read_attribute("size")?.parse::<u64>().map_err(io::Error::other)? * SECTOR_BYTES)
     }
 
-    pub fn has_inflight_requests(self) -> io::Result<bool> {
-        Ok(self.read_attribute("inflight")?.split_whitespace().any(|count| count != "0"))
+    /// Sets the interval at which the driver looks at each later request. From Linux 6.11, this first waits
+    /// for the outstanding requests.
+    pub fn set_request_timer(self, interval: Duration) -> io::Result<()> {
+        fs::write(self.get_attribute_path("queue/io_timeout"), interval.as_millis().to_string())
     }
 
-    /// A new device has one queue at first, and so gets a scheduler whose lock all cores would share.
+    /// The controller gains nothing from sorted requests. This can wait for the outstanding ones too.
     pub fn disable_scheduler(self) -> io::Result<()> {
         fs::write(self.get_attribute_path("queue/scheduler"), "none")
     }
