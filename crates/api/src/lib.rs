@@ -28,6 +28,7 @@ mod shutdown;
 mod statistics;
 mod tls;
 mod transport;
+pub mod units;
 mod volume;
 
 pub use agent::*;

@@ -3,6 +3,7 @@
 mod checked_json;
 mod directory_handle;
 mod inheritance;
+mod private_socket;
 
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, Write};
@@ -14,6 +15,7 @@ use tempfile::{NamedTempFile, PersistError};
 pub use self::checked_json::{encode_checked_json, load_checked_json};
 pub use self::directory_handle::{DirectoryHandle, InodeId};
 pub use self::inheritance::{InheritedFile, claim_inheritance, release_inheritance};
+pub use self::private_socket::bind_private_socket;
 
 /// Makes the names in the directory at `path` durable.
 pub fn sync_directory(path: &Path) -> io::Result<()> {

@@ -1,16 +1,15 @@
 //! The mapper's socket and threads.
 
 use std::convert::Infallible;
-use std::fs::{self, File, Permissions};
+use std::fs::File;
 use std::io::{self, Read, Write};
-use std::os::unix::fs::{FileTypeExt, PermissionsExt};
-use std::os::unix::net::{UnixListener, UnixStream};
+use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
-use rustix::net::{AddressFamily, SocketAddrUnix, SocketFlags, SocketType};
+use pipevol_files::bind_private_socket;
 
 use crate::messages::{ErrorKind, Request};
 use crate::netlink::NbdDriver;
@@ -18,7 +17,6 @@ use crate::registry::Registry;
 
 const MAX_REQUEST_BYTES: u64 = 4096;
 const CLIENT_TIMEOUT: Duration = Duration::from_secs(10);
-const LISTEN_BACKLOG: i32 = 128;
 
 /// Serves until the process ends, which it may do at any time: devices keep their connections.
 /// The directory of `socket_path` also receives a lock file, and a state file for each device.
@@ -47,23 +45,6 @@ pub fn run_mapper(socket_path: &Path) -> io::Result<Infallible> {
             }
         })?;
     }
-}
-
-fn bind_private_socket(path: &Path) -> io::Result<UnixListener> {
-    if fs::symlink_metadata(path).is_ok_and(|metadata| metadata.file_type().is_socket()) {
-        fs::remove_file(path)?;
-    }
-    let socket = rustix::net::socket_with(
-        AddressFamily::UNIX,
-        SocketType::STREAM,
-        SocketFlags::CLOEXEC,
-        None,
-    )?;
-    rustix::net::bind(&socket, &SocketAddrUnix::new(path)?)?;
-    // Nobody can connect before `listen`.
-    fs::set_permissions(path, Permissions::from_mode(0o600))?;
-    rustix::net::listen(&socket, LISTEN_BACKLOG)?;
-    Ok(socket.into())
 }
 
 fn serve_request(mut stream: UnixStream, registry: &Registry) -> io::Result<()> {

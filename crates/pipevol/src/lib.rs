@@ -1,10 +1,10 @@
 //! The parts of the `pipevol` command that its subcommands and the end-to-end tests share.
 
 pub mod cluster;
-pub mod units;
 
 use std::sync::LazyLock;
 
+pub use pipevol_api::units;
 use tokio::runtime::{Builder, Runtime};
 
 /// Runs `future`, such as an API call, from any thread that is not inside a Tokio runtime.

@@ -4,6 +4,7 @@ mod backup;
 mod backup_target;
 mod bench;
 mod context;
+mod csi;
 mod daemon;
 mod disk;
 mod drain;
@@ -104,6 +105,7 @@ Example:
   pipevol replica --config /var/lib/pipevol/replica.toml --log-format json")]
     Replica(daemon::Arguments),
     Mapper(mapping::MapperArguments),
+    Csi(csi::Arguments),
     Bench(Box<bench::Arguments>),
     Soak(soak::Arguments),
     /// Print a shell completion script
@@ -135,6 +137,7 @@ pub fn run(Arguments { command, context }: Arguments) -> Result<()> {
         Command::Controller(arguments) => daemon::run(NodeRole::Controller, arguments),
         Command::Replica(arguments) => daemon::run(NodeRole::Replica, arguments),
         Command::Mapper(arguments) => mapping::run_mapper(arguments),
+        Command::Csi(arguments) => csi::run(arguments, &context),
         Command::Bench(arguments) => bench::run(*arguments, &context),
         Command::Soak(arguments) => soak::run(arguments, &context),
         Command::Completions { shell } => print_completions(shell),

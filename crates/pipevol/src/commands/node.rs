@@ -109,6 +109,14 @@ Examples:
         #[command(flatten)]
         confirmation: Confirmation,
     },
+    /// Write the config of a controller node's CSI plugin, which can only list that node's attachments
+    #[command(after_help = "Example:\n  pipevol node plugin-config controller-1 --output csi.toml")]
+    PluginConfig {
+        node: String,
+        /// The new file, which holds a credential
+        #[arg(long, value_name = "FILE")]
+        output: std::path::PathBuf,
+    },
     /// Delete the replicas on a node that the metadata does not list
     #[command(after_help = "\
 Examples:
@@ -128,6 +136,9 @@ pub async fn run(command: AdminCommand, client: &Client, context: &Context) -> R
         }
         AdminCommand::Show { node } => {
             context.print_result(&client.get_node(&node).await?, print_node)
+        }
+        AdminCommand::PluginConfig { node, output } => {
+            super::csi::write_plugin_config(&node, &output, client, context).await
         }
         AdminCommand::Cordon { node } => {
             context.print_change(&client.cordon_node(&node).await?, &format!("Cordoned {node}"))

@@ -12,6 +12,7 @@ mod commands;
 mod compatibility;
 mod copied_metadata;
 mod copies;
+mod csi;
 mod daemons;
 mod damage;
 mod deployment;
