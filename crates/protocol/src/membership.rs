@@ -256,6 +256,10 @@ pub struct CommitRequest {
     /// The commit removes a member that still answers. The manager may refuse that.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_slow_eviction: bool,
+    /// The commit leaves one copy, because the controller cannot reach these members. While other controllers
+    /// reach one of them, the outcome is [`CommitOutcome::Deferred`].
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unreachable_members: Vec<DiskId>,
 }
 
 impl CommitRequest {
@@ -286,6 +290,8 @@ pub enum CommitOutcome {
     Recovering,
     /// The commit needs a later `spec_version`. No copy of the request has swapped or ever will.
     Outdated,
+    /// See [`CommitRequest::unreachable_members`]. Nothing was swapped.
+    Deferred,
 }
 
 /// What a store knows of its volume's record. It is written only after the commit that it describes,

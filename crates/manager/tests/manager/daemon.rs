@@ -208,6 +208,7 @@ async fn commit_revision(controller: &NodeAgent, volume: VolumeId, revision: u64
     let stamp = RecordStamp { revision: Revision(revision - 1), ..membership.get_stamp() };
     let request = CommitRequest {
         is_slow_eviction: false,
+        unreachable_members: Vec::new(),
         volume,
         spec_version: u64::MAX,
         expected: stamp,
@@ -271,6 +272,7 @@ async fn three_managers_keep_commits_across_manager_and_etcd_failures() {
     etcd.kill_member(1);
     let request = CommitRequest {
         is_slow_eviction: false,
+        unreachable_members: Vec::new(),
         spec_version: u64::MAX,
         volume: VolumeId(0),
         expected: Default::default(),
@@ -337,6 +339,7 @@ async fn backup_migrates_the_embedded_store_to_etcd() {
     assert_eq!(admin.recover_metadata(&Default::default()).await.unwrap().volumes, []);
     let request = CommitRequest {
         is_slow_eviction: false,
+        unreachable_members: Vec::new(),
         volume,
         spec_version: u64::MAX,
         expected: Default::default(),
@@ -548,6 +551,7 @@ async fn commit_grants_only_the_stored_epoch_of_an_assigned_volume() {
         };
         let request = CommitRequest {
             is_slow_eviction: false,
+            unreachable_members: Vec::new(),
             volume,
             spec_version: u64::MAX,
             expected,

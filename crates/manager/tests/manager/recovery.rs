@@ -503,6 +503,7 @@ fn new_leader_assigns_nothing_and_grants_no_epoch_until_the_nodes_have_reported(
     membership.revision = membership.revision.successor();
     let takeover = CommitRequest {
         is_slow_eviction: false,
+        unreachable_members: Vec::new(),
         volume: spec.id,
         expected,
         membership,

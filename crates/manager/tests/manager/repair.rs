@@ -257,6 +257,7 @@ fn empty_metadata_leaves_the_outcome_of_a_commit_unknown() {
         spec_version: spec.description.version,
         feature_level: FeatureLevel::LATEST,
         is_slow_eviction: false,
+        unreachable_members: Vec::new(),
     };
     let result = fleet.manager.handle_commit(fleet.now, &node.identity, request);
     assert_refused(result, Pending, "waiting for the nodes' reports");

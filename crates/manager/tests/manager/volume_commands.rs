@@ -33,6 +33,7 @@ pub fn build_commit(fleet: &Fleet, change: impl FnOnce(&mut Membership)) -> Comm
     change(&mut membership);
     CommitRequest {
         is_slow_eviction: false,
+        unreachable_members: Vec::new(),
         volume: volume.spec.id,
         expected: volume.membership.get_stamp(),
         membership,

@@ -29,6 +29,7 @@ struct Proposal {
     send_at: Option<Instant>,
     failure_count: u32,
     is_recovering: bool,
+    is_deferred: bool,
     proposed_set: Vec<DiskId>,
 }
 
@@ -94,6 +95,7 @@ impl Committer {
             send_at: Some(now),
             failure_count: 0,
             is_recovering: false,
+            is_deferred: false,
             proposed_set,
         });
     }
@@ -103,6 +105,29 @@ impl Committer {
         if let Some(proposal) = &mut self.proposal {
             proposal.request.is_slow_eviction = true;
         }
+    }
+
+    /// The healthy set in the request, if that is due to be sent.
+    pub fn find_due_healthy_set(&self, now: Instant) -> Option<&[DiskId]> {
+        let proposal = self.proposal.as_ref()?;
+        (proposal.send_at? <= now).then_some(&proposal.request.membership.healthy_set)
+    }
+
+    /// See [`CommitRequest::unreachable_members`].
+    pub fn set_unreachable_members(&mut self, members: Vec<DiskId>) {
+        if let Some(proposal) = &mut self.proposal {
+            proposal.request.unreachable_members = members;
+        }
+    }
+
+    pub fn list_unreachable_members(&self) -> &[DiskId] {
+        self.proposal.as_ref().map_or(&[], |proposal| &proposal.request.unreachable_members)
+    }
+
+    /// Whether the manager's last answer was [`CommitOutcome::Deferred`], and it may give that answer again.
+    pub fn is_deferred(&self) -> bool {
+        self.proposal.as_ref().is_some_and(|proposal| proposal.is_deferred)
+            && !self.list_unreachable_members().is_empty()
     }
 
     /// The member that the request removes, if it is due to be sent again.
@@ -144,7 +169,11 @@ impl Committer {
         let mut proposal = self.proposal.take()?;
         let is_owner = self.membership.owner == self.owner;
         proposal.is_recovering = result == Some(CommitOutcome::Recovering);
+        proposal.is_deferred = result == Some(CommitOutcome::Deferred);
         match result {
+            Some(CommitOutcome::Deferred) => {
+                tracing::debug!("commit waits, because other controllers reach its removed member")
+            }
             Some(CommitOutcome::Recovering) => {
                 tracing::debug!("commit waits for the recovery of the record")
             }
@@ -188,6 +217,7 @@ impl Committer {
             spec_version: self.spec_version,
             feature_level: FeatureLevel::LATEST,
             is_slow_eviction: false,
+            unreachable_members: Vec::new(),
         }
     }
 }

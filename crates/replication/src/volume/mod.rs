@@ -12,6 +12,7 @@ mod group_cut;
 mod healthy_set;
 mod intents;
 mod late_removal;
+mod partition_guard;
 mod queries;
 mod selection;
 mod status;
@@ -39,6 +40,7 @@ use self::committer::{Committer, Settlement};
 use self::context::VolumeContext;
 use self::erasure_guard::ErasureGuard;
 use self::intents::RunningIntent;
+use self::partition_guard::PartitionGuard;
 use self::queries::{Aggregates, Verification};
 use self::sync_request::SyncRequest;
 use self::takeover::Takeover;
@@ -89,6 +91,7 @@ pub struct VolumeController {
     record_copy: Arc<RecordCopy>,
     erasure_guard: ErasureGuard,
     clone_guard: CloneGuard,
+    partition_guard: PartitionGuard,
     erasable_replicas: Vec<DiskId>,
     /// See [`pipevol_protocol::ReplicaStatus::is_removable`].
     removable_replicas: Vec<DiskId>,
@@ -127,6 +130,7 @@ impl VolumeController {
             removable_replicas: Vec::new(),
             erasure_guard: ErasureGuard::default(),
             clone_guard: CloneGuard::default(),
+            partition_guard: PartitionGuard::default(),
             intent: None,
             sync_request: SyncRequest::default(),
             verifications: BTreeMap::new(),
@@ -372,6 +376,7 @@ impl VolumeController {
             _ => {}
         }
         self.update_erasable_replicas(now);
+        self.review_eviction_to_one_copy(now);
         self.report_outage();
         self.context.actions.extend(
             self.context.committer.poll_request(now).map(Box::new).map(VolumeAction::Commit),

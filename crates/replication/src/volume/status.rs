@@ -110,6 +110,9 @@ impl VolumeController {
             Phase::Serving => members.iter().any(|disk| self.is_member_dead(*disk)),
             Phase::Stopping { .. } | Phase::Stopped => false,
         };
+        if needs_manager && self.context.committer.is_deferred() {
+            return Some(self.describe_deferral());
+        }
         let reason = if self.context.committer.is_recovering() {
             RECOVERY_ADVICE
         } else {
@@ -173,7 +176,7 @@ impl VolumeController {
     }
 
     /// The members whose only failure is that their disk I/O makes no progress.
-    fn list_stalled_members(&self) -> Vec<DiskId> {
+    pub(super) fn list_stalled_members(&self) -> Vec<DiskId> {
         let mut members = self.context.committer.membership.healthy_set.clone();
         members.retain(|disk| {
             let mut peers = self.iter_peer_statuses(*disk);

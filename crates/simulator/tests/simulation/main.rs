@@ -29,6 +29,7 @@ mod migration;
 mod old_metadata;
 mod overload;
 mod partial_damage;
+mod partitioned_controllers;
 mod planned_stops;
 mod read_load;
 mod rebuild;

@@ -76,6 +76,10 @@ pub struct Session {
 }
 
 impl Node {
+    pub fn is_heard_within(&self, now: Instant, period: Duration) -> bool {
+        self.session.as_ref().is_some_and(|session| now < session.heard_at + period)
+    }
+
     /// Why the node could not open the disk at `path`.
     pub fn find_open_error(&self, path: &Path) -> Option<&str> {
         let mut disks = self.session.as_ref()?.unopened_disks.iter();

@@ -5,6 +5,7 @@
 
 mod diagnosis;
 mod eviction_limit;
+mod reachability;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
@@ -15,6 +16,7 @@ use pipevol_protocol::{DiskId, FeatureLevel, VolumeId};
 use self::diagnosis::{DiskVotes, Finding, Symptom, find_long_round_trip, locate_faults};
 pub use self::eviction_limit::request_slow_eviction;
 use self::eviction_limit::{EvictionLimit, forget_ended_evictions, record_eviction};
+pub use self::reachability::is_reached_by_others;
 use super::cluster::Cluster;
 use super::placement;
 use super::term::SWEEP_INTERVAL;

@@ -64,6 +64,10 @@ pub fn handle_commit(
             notify_controller(cluster, id);
             return Ok(CommitOutcome::Outdated);
         }
+        let is_reached = |disk| slowness::is_reached_by_others(cluster, now, &identity.name, disk);
+        if request.unreachable_members.iter().copied().any(is_reached) {
+            return Ok(CommitOutcome::Deferred);
+        }
         let mut members = record.membership.healthy_set.iter().copied();
         let slow_member =
             members.find(|disk| request.is_slow_eviction && !membership.healthy_set.contains(disk));

@@ -152,6 +152,7 @@ impl Fleet {
             membership,
             feature_level: FeatureLevel::LATEST,
             is_slow_eviction,
+            unreachable_members: Vec::new(),
         };
         self.manager.handle_commit(self.now, identity, request)
     }
