@@ -11,6 +11,7 @@ mod offloadable_link;
 mod receive_buffer;
 mod record_cipher;
 mod send_queue;
+mod spool;
 mod stream;
 mod tls_record_key;
 mod tls_records;
