@@ -113,6 +113,9 @@ pub struct ReplicaSpec {
     /// too many nodes have been evicted as slow.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub accepts_slowness: bool,
+    /// Most controllers that use the node find that it answers later than it used to.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_slow_link: bool,
     /// It has no rack if the volume's failure domain is the host.
     #[serde(default)]
     pub domains: DomainHashes,

@@ -236,6 +236,8 @@ pub(crate) struct ClientPolicy {
     pub copies: CopyCounter,
     /// See [`pipevol_protocol::ReplicaSpec::accepts_slowness`].
     pub accepted_slow_replicas: Vec<DiskId>,
+    /// See [`pipevol_protocol::ReplicaSpec::has_slow_link`].
+    pub slow_links: Vec<DiskId>,
 }
 
 /// A comparison of all stored bytes of the members.

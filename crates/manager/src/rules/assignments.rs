@@ -102,6 +102,7 @@ fn build_spec(
             directive,
             accepts_slowness: cluster.slowness.is_eviction_refused(record.id, disk)
                 || repair::lacks_replacement(cluster, record.id, disk),
+            has_slow_link: cluster.slowness.has_slow_link(disk),
             is_rebuild_paused: cluster.repair.is_rebuild_paused(record.id, disk),
             domains: cluster.placement.get_domains(disk, record.failure_domain),
         }

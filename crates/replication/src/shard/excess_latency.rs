@@ -55,7 +55,7 @@ pub(super) struct Latencies {
     pub peak: Duration,
 }
 
-/// The current excess latencies of a replica, beyond the shortest round trip of its link.
+/// The current excess latencies of a replica, beyond the usual round trip of its link.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Excess {
     /// Of the longest request, since the replica last sent anything.
@@ -103,7 +103,6 @@ pub(super) struct CheckInput {
     pub punctual_since: Instant,
     pub pending_ping_at: Option<Instant>,
     pub write_progress_at: Instant,
-    pub min_round_trip: Option<Duration>,
     /// Those of the other members, including their current waits.
     pub reference: Latencies,
     pub tolerates_short_silence: bool,
@@ -118,7 +117,8 @@ pub(super) struct ExcessLatency {
     pub ping_awaited_since: Option<Instant>,
     pub last_response_at: Instant,
     pub latencies: Latencies,
-    /// As of the last check.
+    /// As of the last check. See [`super::distance`].
+    pub distance: Option<Duration>,
     pub excess: Excess,
     pub symptom: Option<Symptom>,
     /// The silence exceeds its limit, whether or not that is tolerated.
@@ -144,6 +144,7 @@ impl ExcessLatency {
             ping_awaited_since: None,
             last_response_at: now,
             latencies: Latencies::default(),
+            distance: None,
             excess: Excess::default(),
             symptom: None,
             is_silent: false,
@@ -184,7 +185,7 @@ impl ExcessLatency {
     /// Updates `excess` and `symptom`.
     pub fn run_check(&mut self, input: &CheckInput) {
         let &CheckInput { now, pending_ping_at, reference, .. } = input;
-        let distance = input.min_round_trip.unwrap_or_default();
+        let distance = self.distance.unwrap_or_default();
         let measure = |start: Option<Instant>| {
             (now - start.unwrap_or(now).max(input.punctual_since)).saturating_sub(distance)
         };
@@ -216,7 +217,7 @@ impl ExcessLatency {
         self.is_silent =
             pending_ping >= AWAITED_THRESHOLD && exceeds(silence, SILENCE_TIMEOUT, peer_latency);
         // Until its first answer, the length of a link is unknown.
-        let is_tolerated = input.tolerates_short_silence || input.min_round_trip.is_none();
+        let is_tolerated = input.tolerates_short_silence || self.distance.is_none();
         let symptoms = [
             (Symptom::Silence, self.is_silent && (!is_tolerated || silence >= SLOW_TIMEOUT)),
             (

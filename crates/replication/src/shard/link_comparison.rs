@@ -91,7 +91,7 @@ impl LinkComparison {
                 select_reference(others.map(|link| link.latency.latencies.ping), Duration::lt);
             let has_answered = suspect.answered_ping_at >= started_at;
             let wait = if has_answered { suspect.latency.latencies.ping } else { now - started_at };
-            let excess = wait.saturating_sub(suspect.min_round_trip.unwrap_or_default());
+            let excess = wait.saturating_sub(suspect.latency.distance.unwrap_or_default());
             let is_late = reference.is_some_and(|reference| is_late_ping(excess, reference));
             is_slow = (is_late || has_answered).then_some(is_late);
         }

@@ -12,6 +12,7 @@ mod commands;
 mod comparison;
 mod confirmation;
 mod copy;
+mod distance;
 mod durability;
 mod excess_latency;
 mod failure_detector;

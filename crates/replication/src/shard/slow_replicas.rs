@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use pipevol_protocol::{DiskId, Slowness, SlownessCause};
 
+use super::distance::Distance;
 use super::excess_latency::{CheckInput, Latencies, Symptom, select_reference};
 use super::failure_detector::{Verdict, WaitKind};
 use super::health::is_recent;
@@ -43,6 +44,7 @@ pub(super) struct SlowHistory {
     last_symptom_at: Option<Instant>,
     short_silence_at: Option<Instant>,
     slowness: Option<(Slowness, Instant)>,
+    pub distance: Distance,
 }
 
 impl SlowHistory {
@@ -213,13 +215,20 @@ impl SlowReplicas {
                 (link.latency.symptom, link.latency.excess) = Default::default();
                 continue;
             };
-            let short_silence_at = self.get_history(disk).short_silence_at;
+            let is_marked = replicas.outbox.policy.slow_links.contains(&disk);
+            let history = self.histories.entry(disk).or_default();
+            link.latency.distance = history.distance.update_estimate(
+                now,
+                link.min_round_trip,
+                is_marked,
+                reference.ping,
+            );
+            let short_silence_at = history.short_silence_at;
             let input = CheckInput {
                 now,
                 punctual_since: self.resumed_at.unwrap_or(link.dialed_at),
                 pending_ping_at: link.pending_ping.map(|ping| ping.sent_at),
                 write_progress_at: link.write_progress_at,
-                min_round_trip: link.min_round_trip,
                 reference,
                 tolerates_short_silence: !(is_dispensable || is_learner)
                     || short_silence_at
@@ -233,16 +242,12 @@ impl SlowReplicas {
                 latency.reset_late_pings();
             }
             if was_silent && !latency.is_silent {
-                self.get_history_mut(disk).short_silence_at =
-                    (previous_silence < SLOW_TIMEOUT).then_some(now);
+                history.short_silence_at = (previous_silence < SLOW_TIMEOUT).then_some(now);
             }
             let Some(symptom) = latency.symptom else {
-                if let Some(history) = self.histories.get_mut(&disk) {
-                    history.has_open_incident &= latency.excess.write >= SILENCE_TIMEOUT;
-                }
+                history.has_open_incident &= latency.excess.write >= SILENCE_TIMEOUT;
                 continue;
             };
-            let history = self.get_history_mut(disk);
             history.record_symptom(now);
             history.record_slowness(now, symptom.get_cause(), latency.excess.find_longest());
             // A member that must stay is only marked, unless its requests make no progress. The status then names it.

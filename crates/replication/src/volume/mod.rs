@@ -413,6 +413,9 @@ impl VolumeController {
             accepted_slow_replicas: (spec.replicas.iter())
                 .filter_map(|replica| replica.accepts_slowness.then_some(replica.disk))
                 .collect(),
+            slow_links: (spec.replicas.iter())
+                .filter_map(|replica| replica.has_slow_link.then_some(replica.disk))
+                .collect(),
         };
         if (membership, &spec.description)
             != (&self.record_copy.membership, &self.record_copy.description)

@@ -137,6 +137,50 @@ fn degraded_link_delays_writes_for_under_3_seconds() -> CheckResult {
 }
 
 #[test]
+fn delay_is_detected_on_a_link_that_has_opened_again_meanwhile() -> CheckResult {
+    let mut simulation = start_volume(ClusterConfig::default())?;
+    simulation.run_for(3 * SECOND)?;
+    set_delay(&mut simulation, 10 * MILLISECOND);
+    simulation.cluster.reset_links(SLOW_NODE, || true);
+    simulation.run_for(3 * SECOND)?;
+    assert_members(&simulation, &REPLICAS);
+    run_load(&mut simulation, 3 * SECOND)?;
+    assert!(run_load(&mut simulation, SECOND)?.get_write_p99() < NORMAL_LATENCY);
+    assert_members(&simulation, &REPLICAS[1..]);
+    Ok(())
+}
+
+/// Returns the write p99 of a controller that has started 3 s earlier, beside a delayed node.
+fn restart_beside_delayed_node(simulation: &mut Simulation) -> CheckResult<Duration> {
+    simulation.cluster.restart_node(CONTROLLER)?;
+    simulation.run_for(SECOND)?;
+    simulation.read_block(0)?;
+    run_load(simulation, 3 * SECOND)?;
+    Ok(run_load(simulation, 3 * SECOND)?.get_write_p99())
+}
+
+#[test]
+fn controller_that_starts_during_a_delay_learns_of_it_from_the_manager() -> CheckResult {
+    let mut simulation = start_volume(ClusterConfig::default())?;
+    set_delay(&mut simulation, 10 * MILLISECOND);
+    run_load(&mut simulation, 9 * SECOND)?;
+    let p99 = restart_beside_delayed_node(&mut simulation)?;
+    assert!(p99 < NORMAL_LATENCY, "the p99 is {p99:?}");
+    set_delay(&mut simulation, Duration::ZERO);
+    simulation.wait_for_members(&REPLICAS)
+}
+
+#[test]
+fn member_that_has_always_been_distant_stays() -> CheckResult {
+    let mut simulation = start_empty_volume(ClusterConfig::default(), VolumeConfig::default())?;
+    set_delay(&mut simulation, 10 * MILLISECOND);
+    assert!(restart_beside_delayed_node(&mut simulation)? >= 20 * MILLISECOND);
+    run_load(&mut simulation, 9 * SECOND)?;
+    assert_eq!(simulation.get_eviction_count(), 0);
+    Ok(())
+}
+
+#[test]
 fn overloaded_disk_costs_flushes_1200_ms() -> CheckResult {
     let config = ClusterConfig { added_staging_chunk_count: 400, ..Default::default() };
     let mut simulation = start_volume(config)?;

@@ -18,8 +18,8 @@ pub use self::eviction_limit::request_slow_eviction;
 use self::eviction_limit::{EvictionLimit, forget_ended_evictions, record_eviction};
 pub use self::reachability::is_reached_by_others;
 use super::cluster::Cluster;
-use super::placement;
 use super::term::SWEEP_INTERVAL;
+use super::{placement, volumes};
 
 /// A single pause evicts replicas too, and must not mark their node.
 const MIN_SLOW_DURATION: Duration = Duration::from_secs(5);
@@ -87,6 +87,8 @@ pub struct Slowness {
     marks: BTreeMap<Subject, Mark>,
     /// The stage of each disk that a mark covers, unless it is only suspected.
     disk_stages: BTreeMap<DiskId, Stage>,
+    /// Those of them whose symptom is a late link.
+    slow_link_disks: BTreeSet<DiskId>,
     eviction_limit: EvictionLimit,
 }
 
@@ -98,6 +100,10 @@ impl Slowness {
     /// Whether the disk has been slow for the grace period, so that its replicas must move.
     pub fn is_disk_replaced(&self, disk: DiskId) -> bool {
         self.disk_stages.get(&disk) == Some(&Stage::Replacing)
+    }
+
+    pub fn has_slow_link(&self, disk: DiskId) -> bool {
+        self.slow_link_disks.contains(&disk)
     }
 
     pub fn has_slow_disks(&self) -> bool {
@@ -297,6 +303,21 @@ fn update_disk_stages(cluster: &mut Cluster) {
         previous.keys().chain(stages.keys()).filter(|id| previous.get(id) != stages.get(id));
     for disk in changed.filter_map(|id| cluster.disks.get(id)) {
         disk.volumes.iter().for_each(|id| cluster.repair.queue_repair(&cluster.volumes, *id));
+    }
+    update_slow_links(cluster);
+}
+
+/// A controller whose link opened during the delay would take it for the distance of the node.
+fn update_slow_links(cluster: &mut Cluster) {
+    let marks = cluster.slowness.marks.iter().filter(|(_, mark)| {
+        mark.stage >= Stage::Marked && matches!(mark.finding.symptom, Symptom::LateLink(_))
+    });
+    let disks = BTreeSet::from_iter(marks.flat_map(|(subject, _)| subject.list_disks(cluster)));
+    let changed = &disks ^ &cluster.slowness.slow_link_disks;
+    cluster.slowness.slow_link_disks = disks;
+    let changed = changed.iter().filter_map(|id| cluster.disks.get(id));
+    for id in Vec::from_iter(changed.flat_map(|disk| &disk.volumes).copied()) {
+        volumes::notify_controller(cluster, id);
     }
 }
 

@@ -1,0 +1,36 @@
+//! The part of a link's round trip that is its usual length, and so no excess latency.
+//!
+//! The shortest round trip of one connection would include a delay that it had when it opened. See
+//! journal/excess-latency.md.
+
+use std::time::{Duration, Instant};
+
+/// The manager marks a node after 5 s of complaints, so a measurement that is older by this time precedes the delay.
+const MARK_DELAY: Duration = Duration::from_secs(10);
+
+/// It outlives the links to one address.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Distance {
+    /// The shortest round trip, and the time of the first.
+    measurement: Option<(Duration, Instant)>,
+    /// Since then, other controllers have found the link slow.
+    marked_at: Option<Instant>,
+}
+
+impl Distance {
+    /// Returns the usual round trip, once the current link has `min_round_trip`. `is_marked` is
+    /// [`pipevol_protocol::ReplicaSpec::has_slow_link`], and `reference` the round trip of the other members.
+    pub fn update_estimate(
+        &mut self,
+        now: Instant,
+        min_round_trip: Option<Duration>,
+        is_marked: bool,
+        reference: Duration,
+    ) -> Option<Duration> {
+        self.marked_at = is_marked.then(|| self.marked_at.unwrap_or(now));
+        let (shortest, measured_at) = self.measurement.get_or_insert((min_round_trip?, now));
+        *shortest = (*shortest).min(min_round_trip?);
+        let may_include_delay = self.marked_at.is_some_and(|at| at < *measured_at + MARK_DELAY);
+        Some(if may_include_delay { reference.min(*shortest) } else { *shortest })
+    }
+}
