@@ -42,8 +42,8 @@ The first table is from an idle 32-core VM on commit 1cbb307a, at 80,000 writes/
 | Syncs stall for 6 s | 11, 10, 8 | 1,065, 1,020, 1,075 | 2.9, 3.6, 3.7 | 4.5, 4.5, 4.5 | 0, 0, 0 |
 | The disk stalls for 50 ms each second | 9, 14, 10 | 58, 61, 59 | 5.2, 3.0, 3.0 | 0, 0, 0 | |
 
-The p99 of the 2 s before the fault, which include the load's start, was 4 to 13 ms. The bold figures are misses whose cause was not found. In the first two, no flush waited over 80 ms, so the eviction was on time, and
-something else delayed the writes later. A candidate for all four is the pausing of writes for a learner or a target that lags; the rule for that has changed since, and was not timed again.
+The p99 of the 2 s before the fault, which include the load's start, was 4 to 13 ms. The bold figures are misses. In the first two, no flush waited over 80 ms, so the eviction was on time.
+I suspected the pausing of writes for a learner, but the cause was [the memory of its backlog](learner-backlog.md).
 
 Release 0.5.0 ran only on a busy machine, once, at 10,000 writes/s. There a pause cost 414 ms against 76, and the p99 from 3 s on was 206 ms against 4.2 with 3% loss, and 1,974 ms against 5.2 behind 200 Mbit/s.
 
@@ -61,6 +61,20 @@ Each run lasts about 20 s on a 32-core VM that other jobs also loaded, with a lo
 **The price is not zero:** 0.6 of 660 volume-seconds in the last cell, against none in one run of 0.5.0. That eviction came at a longest write of 203 ms, so some member paused far longer than its peers
 had yet. Only a node-wide record of noise could have known better, since each shard sees three links. So few runs do not show that the higher ceiling helped.
 
+A shard now also follows the mean delay of its own checks. With 12 to 24 busy processes on 8 cores that mean was 1.2 to 8.8 ms. Above 0.6 ms, a silence has the 400 ms of release 0.5.0. The peaks
+need a long pause to have happened already, and the mean does not.
+
+## A delay that precedes the link
+
+The shortest round trip of a connection counted as its length, so a link that opened during a delay kept its member. That includes the link of a learner that had exceeded its lag.
+
+| Option | Verdict |
+|---|---|
+| Count no distance beyond the other members' | Every volume with a remote third copy would lose it at each attach. |
+| A record for each controller node | In a fleet of 400 servers, a controller has links to a tenth of them. |
+| A record for each shard, across links | Chosen. The first version also kept it across a restart of the replica, and `constant_round_trip_time_does_not_count_as_a_pause` failed: a node that has moved never joined. |
+| The manager's mark of a slow link | Chosen too, for a controller or a node that has just started. It applies only to a measurement that is under 10 s older than the mark. Otherwise one incident would condemn a distant member for good. |
+
 ## Wrong guesses
 
 - **That a pending ping is an excess from the time it is sent.** The pings of different links are not sent together, so a member was evicted while all three were paused. A ping now counts
@@ -70,6 +84,6 @@ had yet. Only a node-wide record of noise could have known better, since each sh
 
 ## Known limits
 
-- A delay that a link already has when it opens counts as its length. A volume that starts on a delayed node, or whose link to it is reset, keeps that member.
+- A delay that no controller has seen begin counts as distance. Only a stored history of each node's round trips could tell the two apart.
 - A link must be three times slower than the others, or its pings 400 ms late.
 - A disk that is slightly slower than the others, under a client that saturates them and flushes, gets the whole backlog, and is evicted by the limit for syncs.

@@ -57,4 +57,3 @@ A replica that could not keep up with the writes alone does not slow them during
 
 - A learner that is silent for 5 s loses its link, as any replica does, although its lag may still be within bounds. It then needs a rebuild.
 - A learner that is still slow when it is promoted is dropped and rebuilt, instead of becoming a learner again.
-- A controller that would drop to one copy does not ask whether other controllers reach those members.

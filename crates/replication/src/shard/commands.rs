@@ -29,7 +29,6 @@ impl ShardController {
                 );
             }
             Command::SetAddress { disk, address } => {
-                self.slow_replicas.get_history_mut(disk).distance = Default::default();
                 if let Some(index) = self.replicas.find_by_disk(disk) {
                     let peer = &mut self.replicas.peers[index];
                     (peer.address, peer.redial_at) = (address, now);

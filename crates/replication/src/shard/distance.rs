@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 /// The manager marks a node after 5 s of complaints, so a measurement that is older by this time precedes the delay.
 const MARK_DELAY: Duration = Duration::from_secs(10);
 
-/// It outlives the links to one address.
+/// It outlives the links to one process.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Distance {
     /// The shortest round trip, and the time of the first.

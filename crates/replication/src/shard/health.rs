@@ -67,6 +67,10 @@ impl ShardController {
         let peer = &mut self.replicas.peers[index];
         let Some(link) = &mut peer.link else { return Ok(()) };
         (link.is_open, link.version) = (true, version);
+        // A node that has restarted may run somewhere else.
+        if continuity < Continuity::Uninterrupted {
+            self.slow_replicas.get_history_mut(peer.disk).distance = Default::default();
+        }
         if peer.role == Role::Candidate {
             let unshared_write_count = count_unshared_mutations(&self.lineage, &state);
             peer.opened_state = Some(state);

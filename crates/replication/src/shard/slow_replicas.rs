@@ -27,6 +27,13 @@ const ACCEPTANCE_LIFETIME: Duration = Duration::from_secs(10);
 /// Longer than the interval of a node's heartbeats, so that the manager sees it.
 const SLOWNESS_LIFETIME: Duration = Duration::from_secs(3);
 
+/// The machine's cores are oversubscribed while the checks run this late on average. Any thread can then wait far
+/// longer than another has yet, so a short silence is tolerated.
+const MAX_MEAN_CHECK_DELAY: Duration = Duration::from_micros(600);
+/// One long delay must not decide that mean, which follows about this many checks.
+const MAX_COUNTED_CHECK_DELAY: Duration = Duration::from_millis(4);
+const AVERAGED_CHECK_COUNT: u32 = 32;
+
 /// What a shard remembers about a replica across its links.
 #[derive(Clone, Copy, Default)]
 pub(super) struct SlowHistory {
@@ -93,6 +100,7 @@ pub(super) struct SlowReplicas {
     pub comparison: LinkComparison,
     /// The end of the last delay of this process.
     resumed_at: Option<Instant>,
+    mean_check_delay: Duration,
 }
 
 fn iter_other_members(peers: &[Peer], disk: DiskId) -> impl Iterator<Item = (&Peer, &LinkState)> {
@@ -181,6 +189,9 @@ impl SlowReplicas {
         if delay >= SILENCE_TIMEOUT / 3 {
             self.resumed_at = Some(now);
         }
+        self.mean_check_delay = (self.mean_check_delay * (AVERAGED_CHECK_COUNT - 1)
+            + delay.min(MAX_COUNTED_CHECK_DELAY))
+            / AVERAGED_CHECK_COUNT;
         for link in replicas.peers.iter_mut().filter_map(|peer| peer.link.as_mut()) {
             link.latency.decay_peak(elapsed);
             link.latency.record_peak(delay);
@@ -231,6 +242,7 @@ impl SlowReplicas {
                 write_progress_at: link.write_progress_at,
                 reference,
                 tolerates_short_silence: !(is_dispensable || is_learner)
+                    || self.mean_check_delay > MAX_MEAN_CHECK_DELAY
                     || short_silence_at
                         .is_some_and(|at| RARE_SILENCE_INTERVALS.contains(&(now - at))),
                 is_sync_awaited: clients.awaits_sync || is_learner,

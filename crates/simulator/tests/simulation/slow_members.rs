@@ -243,6 +243,23 @@ fn silence_limit_rises_while_every_member_has_long_pauses() -> CheckResult {
 }
 
 #[test]
+fn short_silence_is_tolerated_while_the_controller_waits_for_cores() -> CheckResult {
+    let mut simulation = start_volume(ClusterConfig::default())?;
+    for _ in 0..250 {
+        simulation.cluster.pause_node(CONTROLLER);
+        simulation.run_for(6 * MILLISECOND)?;
+        simulation.cluster.start_node(CONTROLLER);
+        run_load(&mut simulation, 2 * MILLISECOND)?;
+    }
+    run_pause(&mut simulation, 250 * MILLISECOND)?;
+    assert_eq!(simulation.get_eviction_count(), 0);
+    run_load(&mut simulation, 4 * SECOND)?;
+    simulation.cluster.pause_node(SLOW_NODE);
+    assert!(run_load(&mut simulation, SECOND)?.get_longest() <= 100 * MILLISECOND);
+    Ok(())
+}
+
+#[test]
 fn paused_member_costs_100_ms_just_after_another_has_joined_again() -> CheckResult {
     let mut simulation = start_volume(ClusterConfig::default())?;
     run_pause(&mut simulation, SECOND)?;
