@@ -92,11 +92,21 @@ pub trait Transport<T>: Send {
         None
     }
 
+    /// The bytes of queued commands that wait for space in a socket.
+    fn get_unsent_bytes(&self) -> usize {
+        0
+    }
+
     /// Queues `command`, and returns the buffer that the caller must fill with a write's data.
     fn submit_command(&mut self, command: Command, context: T) -> &mut [u8];
 
     /// Sends queued commands, and waits at most `timeout` for progress in either direction.
     fn transfer_data(&mut self, timeout: Duration) -> Result<(), ClientError>;
+
+    /// As `transfer_data`, but it does not wait if it has sent everything.
+    fn drain_output(&mut self, _timeout: Duration) -> Result<(), ClientError> {
+        self.transfer_data(Duration::ZERO)
+    }
 
     /// Does not block. A second reply to one command is a [`ClientError::Protocol`].
     fn poll_completion(&mut self) -> Result<Option<Completion<'_, T>>, ClientError>;

@@ -17,6 +17,9 @@ use crate::{ClientError, Command, CommandKind, Completion, Transport};
 
 const FLUSH_QUEUE_DEPTH: usize = 256;
 const PREFETCHED_OFFSET_COUNT: usize = 16;
+/// An open loop that is behind generates no data beyond this many unsent bytes. Filling its whole queue
+/// first would leave the server idle for about a millisecond, and prolong the backlog.
+const MAX_UNSENT_BYTES: usize = 256 << 10;
 
 /// What the workers of one run share.
 pub(super) struct Run<'a> {
@@ -115,9 +118,14 @@ impl<'a> Worker<'a> {
                 }
                 progressed_at = now;
             }
-            let timeout = if now < ends_at { self.submit_requests(now) } else { POLL_INTERVAL };
-            let is_full = self.transport.get_outstanding_count() == self.queue_depth;
-            self.transport.transfer_data(timeout)?;
+            let timeout =
+                if now < ends_at { self.submit_requests(now) } else { Some(POLL_INTERVAL) };
+            let is_full =
+                timeout.is_none() || self.transport.get_outstanding_count() == self.queue_depth;
+            match timeout {
+                Some(timeout) => self.transport.transfer_data(timeout)?,
+                None => self.transport.drain_output(POLL_INTERVAL)?,
+            }
             now = Instant::now();
             if let Some(schedule) = self.schedule.as_ref().filter(|_| is_full && now >= ends_at) {
                 self.measurements.unsent_count =
@@ -132,14 +140,18 @@ impl<'a> Worker<'a> {
         Ok(self.measurements)
     }
 
-    /// Queues the requests that are due, and returns how long to wait for replies.
-    fn submit_requests(&mut self, now: Instant) -> Duration {
+    /// Queues the requests that are due, and returns how long to wait for replies. Returns `None` if
+    /// further requests wait for [`MAX_UNSENT_BYTES`].
+    fn submit_requests(&mut self, now: Instant) -> Option<Duration> {
         for _ in self.transport.get_outstanding_count()..self.queue_depth {
             let mut scheduled_at = now;
             if let Some(schedule) = &mut self.schedule {
                 scheduled_at = schedule.get_next_time();
                 if scheduled_at > now {
-                    return (scheduled_at - now).min(POLL_INTERVAL);
+                    return Some((scheduled_at - now).min(POLL_INTERVAL));
+                }
+                if self.transport.get_unsent_bytes() >= MAX_UNSENT_BYTES {
+                    return None;
                 }
                 schedule.next_index += schedule.index_step;
                 if self.addresses.is_some() && self.run.measured_interval.contains(&now) {
@@ -148,7 +160,7 @@ impl<'a> Worker<'a> {
             }
             self.submit_request(RequestContext { scheduled_at, min_version: 0 });
         }
-        POLL_INTERVAL
+        Some(POLL_INTERVAL)
     }
 
     fn submit_request(&mut self, context: RequestContext) {

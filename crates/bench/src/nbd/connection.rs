@@ -62,6 +62,22 @@ impl<T> NbdConnection<T> {
         tls.decrypt_bytes(&mut self.input)
     }
 
+    fn wait_for_progress(
+        &mut self,
+        has_output: bool,
+        timeout: Duration,
+    ) -> Result<(), ClientError> {
+        let mut events = PollFlags::IN;
+        events.set(PollFlags::OUT, has_output);
+        let mut descriptors = [PollFd::new(&self.socket, events)];
+        let result = poll(&mut descriptors, timeout.try_into().ok().as_ref());
+        result.map(drop).or_else(ignore_transient)?;
+        if descriptors[0].revents().intersects(!PollFlags::OUT) {
+            self.receive_input()?;
+        }
+        Ok(())
+    }
+
     fn send_disconnect(&mut self) -> io::Result<()> {
         self.queue_header(RequestHeader::new(wire::CMD_DISC, 0, 0, 0, 0));
         self.send_output()?;
@@ -113,6 +129,10 @@ impl<T: Send> Transport<T> for NbdConnection<T> {
         Some(self.socket.as_fd())
     }
 
+    fn get_unsent_bytes(&self) -> usize {
+        self.output.get_bytes().len()
+    }
+
     fn submit_command(&mut self, command: Command, context: T) -> &mut [u8] {
         let (code, payload_length) = match command.kind {
             CommandKind::Read => (wire::CMD_READ, 0),
@@ -129,15 +149,12 @@ impl<T: Send> Transport<T> for NbdConnection<T> {
 
     fn transfer_data(&mut self, timeout: Duration) -> Result<(), ClientError> {
         let has_output = self.send_output()?;
-        let mut events = PollFlags::IN;
-        events.set(PollFlags::OUT, has_output);
-        let mut descriptors = [PollFd::new(&self.socket, events)];
-        let result = poll(&mut descriptors, timeout.try_into().ok().as_ref());
-        result.map(drop).or_else(ignore_transient)?;
-        if descriptors[0].revents().intersects(!PollFlags::OUT) {
-            self.receive_input()?;
-        }
-        Ok(())
+        self.wait_for_progress(has_output, timeout)
+    }
+
+    fn drain_output(&mut self, timeout: Duration) -> Result<(), ClientError> {
+        let has_output = self.send_output()?;
+        self.wait_for_progress(has_output, if has_output { timeout } else { Duration::ZERO })
     }
 
     fn poll_completion(&mut self) -> Result<Option<Completion<'_, T>>, ClientError> {
