@@ -16,8 +16,9 @@ use super::sources::{Registration, Sources};
 use super::{Mailbox, Task};
 use crate::LatencyRecorder;
 
-/// A subtask starts because its owner is saturated, so it must not wait for a measurement to get a loop.
-const EXPECTED_SUBTASK_LOAD: Load = 400;
+/// A subtask counts as at least this load, so it gets a loop to itself at once, and keeps it. Two subtasks
+/// on one loop would run in series, and each move disturbs the volume. See `journal/slow-writes.md`.
+const MIN_SUBTASK_LOAD: Load = 400;
 
 /// Identifies one task.
 #[derive(Clone)]
@@ -98,11 +99,9 @@ impl Context {
         &self,
         create_task: impl FnOnce(&Context) -> io::Result<T>,
     ) -> io::Result<Mailbox<T::Message>> {
-        self.handle.loops.spawn_task(
-            self.handle.family.clone(),
-            EXPECTED_SUBTASK_LOAD,
-            |context, _| create_task(context),
-        )
+        self.handle.loops.spawn_task(self.handle.family.clone(), MIN_SUBTASK_LOAD, |context, _| {
+            create_task(context)
+        })
     }
 
     /// The time in the finished turns of this task and its subtasks.

@@ -33,7 +33,6 @@ impl Window {
 }
 
 pub(super) struct LoadSample {
-    pub loop_load: LoopLoad,
     /// The tasks that had a turn.
     pub task_loads: Vec<TaskLoad>,
     pub allows_packing: bool,
@@ -77,8 +76,7 @@ impl LoadMeter {
         let task_loads: Vec<_> = (window.task_durations.iter())
             .map(|(&(id, volume), duration)| TaskLoad { id, volume, load: to_load(*duration) })
             .collect();
-        let loop_load = LoopLoad::new(&task_loads);
-        Some(LoadSample { loop_load, task_loads, allows_packing })
+        Some(LoadSample { task_loads, allows_packing })
     }
 }
 

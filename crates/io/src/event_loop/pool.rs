@@ -181,15 +181,15 @@ impl Loops {
     pub fn spawn_task<T: Task>(
         self: &Arc<Self>,
         family: Arc<TaskFamily>,
-        expected_load: Load,
+        min_load: Load,
         create_task: impl FnOnce(&Context, &Mailbox<T::Message>) -> io::Result<T>,
     ) -> io::Result<Mailbox<T::Message>> {
         let volume = family.volume;
         let now = Instant::now();
         let mut balancer = Balancer::new(self.list_loads(now));
-        let index = balancer.place_task(volume, expected_load);
+        let index = balancer.place_task(volume, min_load);
         self.start_thread(index)?;
-        if expected_load > 0 {
+        if min_load > 0 {
             self.get_loop(index).load.set_load(now, balancer.loops.swap_remove(index.0));
         }
         let id = TaskId(self.next_task_id.fetch_add(1, Ordering::Relaxed));
@@ -199,7 +199,7 @@ impl Loops {
         let task = Box::new(TaskWithReceiver { task: create_task(&context, &mailbox)?, receiver });
         self.deliver_task(
             index,
-            TaskEntry { task, context, volume, deadline: None, polling_request_count: 0 },
+            TaskEntry { task, context, volume, min_load, deadline: None, polling_request_count: 0 },
         );
         Ok(mailbox)
     }

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use foldhash::HashMap;
 use pipevol_protocol::{Stage, StageScope, VolumeId};
 
-use super::balancer::Balancer;
+use super::balancer::{Balancer, Load, LoopLoad};
 use super::load_meter::{LoadMeter, MAX_COUNTED_TURN};
 use super::mailbox::Runnable;
 use super::poller::Poller;
@@ -72,6 +72,8 @@ pub(super) struct TaskEntry {
     pub task: Box<dyn Runnable>,
     pub context: Context,
     pub volume: VolumeId,
+    /// The balancer takes a lower load of the task for this one.
+    pub min_load: Load,
     /// The task's entry in `timers`. It may be earlier than the task last asked for.
     pub deadline: Option<Instant>,
     /// That of the task's family, in the task's latest turn.
@@ -209,9 +211,12 @@ impl Scheduler {
     }
 
     fn balance_load(&mut self, now: Instant) {
-        let Some(sample) = self.load_meter.poll_sample(now) else { return };
+        let Some(mut sample) = self.load_meter.poll_sample(now) else { return };
+        for task in &mut sample.task_loads {
+            task.load = task.load.max(self.tasks.get(&task.id).map_or(0, |entry| entry.min_load));
+        }
         let mut loads = self.loops.list_loads(now);
-        loads[self.index.0] = sample.loop_load;
+        loads[self.index.0] = LoopLoad::new(&sample.task_loads);
         loads[self.index.0].may_poll = self.poller.policy.is_polling_allowed(now);
         let mut balancer = Balancer::new(loads);
         self.poller.policy.record_load(now, self.index, &balancer);
