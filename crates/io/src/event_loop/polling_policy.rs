@@ -8,7 +8,7 @@
 //! delays them. Its loops then sleep at once, and those of one volume yield between turns.
 //! See `journal/task-migration.md`.
 //!
-//! All loops of a node poll within one [`PollingBudget`].
+//! All loops of a node poll within one [`PollingBudget`], except the busy ones of a heavy volume.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -29,7 +29,8 @@ const MIN_LONG_POLL_LOOP_COUNT: usize = 4;
 const MAX_WAIT_FACTOR: u32 = 3;
 
 /// A loop with this load from a heavy volume polls for any client. Its pauses are hardly longer than the
-/// wake-ups that would end them, which the volume's other loops would have to pay for.
+/// wake-ups that would end them, which the volume's other loops would have to pay for. It needs no
+/// budget, because polling can take little more time than its work does.
 const MIN_HEAVY_POLL_LOAD: Load = 450;
 
 /// A longer yield gave away a time slice.
@@ -107,8 +108,10 @@ impl PollingPolicy {
     }
 
     pub fn record_polling(&mut self, duration: Duration) {
-        // A longer poll has given its core to another thread.
-        self.uncharged_duration += duration.min(self.poll_duration);
+        if !self.is_heavy {
+            // A longer poll has given its core to another thread.
+            self.uncharged_duration += duration.min(self.poll_duration);
+        }
     }
 
     pub fn record_wait(&mut self, started_at: Instant, duration: Duration) {
@@ -129,9 +132,8 @@ impl PollingPolicy {
     /// Returns `None` if the loop should sleep at once.
     pub fn get_poll_deadline(&self, now: Instant) -> Option<Instant> {
         let is_frequent = self.last_wait < MAX_WAIT_FACTOR * self.poll_duration;
-        let is_polling = (self.is_heavy || self.is_polling_allowed(now))
+        let is_polling = (self.is_heavy || (self.is_polling_allowed(now) && self.is_within_budget))
             && is_frequent
-            && self.is_within_budget
             && !self.is_contended
             && self.has_yield_budget(now);
         is_polling.then(|| now + self.poll_duration)
