@@ -17,6 +17,9 @@ const MIN_OFFLOADED_BLOCK_COUNT: u64 = 128;
 const MIN_OFFLOADED_BATCH_BLOCK_COUNT: u64 = 16;
 /// The data frames of one turn share a channel, and so one system call, up to this many blocks.
 const MAX_BATCH_BLOCK_COUNT: u64 = 48;
+/// A subtask's channel takes every batch while it has less than this queued. The next channel gets only
+/// the excess, so that a steady load keeps few threads busy, and a backlog has all of them.
+const OVERFLOW_BYTES: usize = 192 << 10;
 
 /// Stands for one descriptor of the node's budget for channels.
 pub type ChannelPermit = OwnedSemaphorePermit;
@@ -71,6 +74,16 @@ impl Traffic {
         self.block_count
             >= MIN_OFFLOADED_BLOCK_COUNT.max(MIN_OFFLOADED_BATCH_BLOCK_COUNT * self.batch_count)
     }
+}
+
+/// Orders the connections by their multiples of [`OVERFLOW_BYTES`], and then by their age.
+fn rank_by_backlog<S: SentMessage, R: ReceivedMessage>(
+    connections: &[LinkConnection<S, R>],
+    id: ConnectionId,
+) -> usize {
+    connections.iter().position(|entry| entry.id == id).map_or(usize::MAX, |index| {
+        connections[index].link.get_queued_bytes() / OVERFLOW_BYTES * connections.len() + index
+    })
 }
 
 fn count_blocks(message: &mut impl Message) -> u64 {
@@ -191,8 +204,12 @@ impl<S: SentMessage, R: ReceivedMessage> LinkConnections<S, R> {
     pub fn queue_frame(&mut self, mut frame: Frame<S>) {
         let block_count = count_blocks(&mut frame.message);
         let batch = self.batch.filter(|(_, count)| count + block_count <= MAX_BATCH_BLOCK_COUNT);
-        // Without a batch, the channels are equal and take turns.
-        let get_rank = |id| usize::from(batch.is_some_and(|(batch_id, _)| batch_id != id));
+        let get_rank = |id| match batch {
+            Some((batch_id, _)) => usize::from(batch_id != id),
+            None if self.is_offloaded => rank_by_backlog(&self.connections, id),
+            // Equal channels take turns.
+            None => 0,
+        };
         let id = self.channels.route_frame(&mut frame, get_rank);
         if block_count > 0 {
             self.batch = Some((id, block_count + batch.map_or(0, |(_, count)| count)));

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use pipevol_protocol::{Frame, Message};
 
-use super::link_task::{LinkTask, MessageHook, SharedLink};
+use super::link_task::{LinkTask, MessageHook, Queues, SharedLink};
 use super::{Link, LinkError};
 use crate::{Context, lock_mutex};
 
@@ -41,6 +41,10 @@ struct Subtask<S, R> {
 }
 
 impl<S, R> Subtask<S, R> {
+    fn count_queued_bytes(&self, queues: &Queues<S, R>) -> usize {
+        self.outgoing_bytes + queues.outgoing_bytes + queues.unsent_bytes
+    }
+
     /// Waits for the end of the task's turn, if one is running.
     fn take_link(&self) -> Option<Link> {
         lock_mutex(&self.shared.link).take()
@@ -141,14 +145,22 @@ impl<S: Message + Send + 'static, R: Message + Send + 'static> OffloadableLink<S
             }
     }
 
+    /// The bytes that wait for the socket, including those that a subtask is encrypting.
+    pub fn get_queued_bytes(&self) -> usize {
+        match &self.location {
+            Location::Owner(link) => link.queued_bytes(),
+            Location::Subtask(task) => task.count_queued_bytes(&lock_mutex(&task.shared.queues)),
+            Location::Closed => 0,
+        }
+    }
+
     /// Whether at least `limit_bytes` wait for the socket. The owner then gets a turn when some are sent.
     pub fn has_queued_bytes(&self, limit_bytes: usize) -> bool {
         match &self.location {
             Location::Owner(link) => link.queued_bytes() >= limit_bytes,
             Location::Subtask(task) => {
                 let mut queues = lock_mutex(&task.shared.queues);
-                let queued_bytes =
-                    task.outgoing_bytes + queues.outgoing_bytes + queues.unsent_bytes;
+                let queued_bytes = task.count_queued_bytes(&queues);
                 queues.is_owner_blocked |= queued_bytes >= limit_bytes;
                 queued_bytes >= limit_bytes && queues.error.is_none()
             }
