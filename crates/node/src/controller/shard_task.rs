@@ -14,6 +14,9 @@ use tokio::sync::mpsc;
 use super::pipeline::ClientInput;
 use super::replica_link::{LinkDialer, ReplicaLink};
 
+/// The task serves its links in series and subtasks do so in parallel, so they pay before it saturates.
+const OFFLOAD_START_LOAD: f32 = 0.6;
+
 pub enum ShardInput {
     Request(ShardRequest),
     Command(ShardCommand),
@@ -120,7 +123,7 @@ impl ShardTask {
             controller: ShardController::new(config.key, config.limits, config.copy_budget.clone()),
             config,
             links: Vec::new(),
-            offload_policy: OffloadPolicy::new(Instant::now()),
+            offload_policy: OffloadPolicy::new(Instant::now(), OFFLOAD_START_LOAD),
             clients: Vec::new(),
             is_exiting: false,
         }
