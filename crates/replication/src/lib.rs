@@ -7,6 +7,7 @@
 //! `poll_action`. A driver passes a batch of inputs, drains `poll_action`, and calls
 //! `handle_timeout` at the instant that `poll_timeout` returns.
 
+mod batch_merger;
 pub mod channels;
 pub mod copy_budget;
 mod directory_locks;
@@ -20,6 +21,7 @@ mod striping;
 pub mod timing;
 mod volume;
 
+pub use batch_merger::BatchMerger;
 pub use copy_budget::CopyBudget;
 pub use directory_locks::DirectoryLocks;
 pub use exchange::{ClientId, LinkId, ShardCommand, ShardReply, ShardReport, ShardRequest};

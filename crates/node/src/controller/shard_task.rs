@@ -5,8 +5,8 @@ use std::time::Instant;
 use pipevol_io::{Context, Mailbox, OffloadPolicy, Task, Turn};
 use pipevol_protocol::{Epoch, Frame, Request, ShardIndex, ShardKey};
 use pipevol_replication::{
-    ClientId, CopyBudget, ShardAction, ShardCommand, ShardController, ShardLimits, ShardReport,
-    ShardRequest,
+    BatchMerger, ClientId, CopyBudget, ShardAction, ShardCommand, ShardController, ShardLimits,
+    ShardReport, ShardRequest,
 };
 use pipevol_supervision::pipeline::MemoryAccount;
 use tokio::sync::mpsc;
@@ -47,6 +47,7 @@ struct ClientRoute {
 pub struct ShardTask {
     context: Context,
     config: ShardConfig,
+    merger: BatchMerger,
     controller: ShardController,
     links: Vec<ReplicaLink>,
     offload_policy: OffloadPolicy,
@@ -59,8 +60,12 @@ impl Task for ShardTask {
     type Message = ShardInput;
 
     fn handle_message(&mut self, now: Instant, message: ShardInput) {
+        if !matches!(message, ShardInput::Request(_)) {
+            let requests = self.merger.take_all_requests(now);
+            requests.for_each(|request| self.controller.handle_request(now, request));
+        }
         match message {
-            ShardInput::Request(request) => self.controller.handle_request(now, request),
+            ShardInput::Request(request) => self.merger.queue_request(now, request),
             ShardInput::Command(command) => self.controller.handle_command(now, command),
             ShardInput::AddClient(id, mailbox) => {
                 let index = self.clients.partition_point(|client| client.id < id);
@@ -72,6 +77,7 @@ impl Task for ShardTask {
             }
             ShardInput::AllowPolling => {
                 self.context.allow_polling();
+                self.merger.suspend_merging(now);
                 for ReplicaLink { connections, .. } in &mut self.links {
                     connections.queue_frame(Frame::new(Epoch::default(), Request::AllowPolling));
                 }
@@ -91,8 +97,10 @@ impl Task for ShardTask {
             self.controller.handle_timeout(now);
         }
         self.controller.set_memory_limit(self.config.memory.get_limit_bytes());
-        while let Some(action) = self.controller.poll_action(now) {
-            self.execute_action(now, action);
+        self.advance_controller(now);
+        // A reply can have ended the hold.
+        if self.merger.poll_timeout().is_some() {
+            self.advance_controller(now);
         }
         self.config.memory.set_usage(self.controller.get_memory_bytes());
         // Replies leave first, so that other event loops send them during the calls below.
@@ -110,7 +118,11 @@ impl Task for ShardTask {
         } else if can_send_more || self.links.iter().any(|link| link.connections.is_readable()) {
             Turn::Yield
         } else {
-            let deadlines = [self.controller.poll_timeout(), self.offload_policy.poll_timeout()];
+            let deadlines = [
+                self.merger.poll_timeout(),
+                self.controller.poll_timeout(),
+                self.offload_policy.poll_timeout(),
+            ];
             Turn::Wait(deadlines.into_iter().flatten().min())
         }
     }
@@ -120,12 +132,21 @@ impl ShardTask {
     pub fn new(context: &Context, config: ShardConfig) -> Self {
         Self {
             context: context.clone(),
+            merger: BatchMerger::new(Instant::now()),
             controller: ShardController::new(config.key, config.limits, config.copy_budget.clone()),
             config,
             links: Vec::new(),
             offload_policy: OffloadPolicy::new(Instant::now(), OFFLOAD_START_LOAD),
             clients: Vec::new(),
             is_exiting: false,
+        }
+    }
+
+    fn advance_controller(&mut self, now: Instant) {
+        let requests = self.merger.take_due_requests(now);
+        requests.for_each(|request| self.controller.handle_request(now, request));
+        while let Some(action) = self.controller.poll_action(now) {
+            self.execute_action(now, action);
         }
     }
 
@@ -161,6 +182,7 @@ impl ShardTask {
     fn execute_action(&mut self, now: Instant, action: ShardAction) {
         match action {
             ShardAction::Reply(reply) => {
+                self.merger.handle_reply(&reply);
                 if let Ok(index) =
                     self.clients.binary_search_by_key(&reply.client, |client| client.id)
                 {
