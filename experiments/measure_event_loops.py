@@ -204,7 +204,7 @@ def run_trial(cluster: Cluster, case: str, options: argparse.Namespace) -> str:
     controller_cores = sum(rates[key][0] for key in rates if key[0].startswith("controller")) / 1e9
     switch_rate = sum(values[2] for values in rates.values())
     result = f"{format_reports(case, reports)} c{cores:.2f}({controller_cores:.2f})"
-    result += f" {switch_rate / 1000:.0f}kcs" + f" stolen{stolen_cores:.1f}" * (stolen_cores >= 0.1)
+    result += f" {switch_rate / 1000:.0f}kcs" + f" stolen{stolen_cores:.2f}" * (stolen_cores > 0)
     if eviction_count := cluster.count_evictions() - previous_evictions:
         result += f" evicted{eviction_count}"
     if exit_codes := [process.returncode for process in processes if process.returncode]:

@@ -26,11 +26,9 @@ SUBMIT, PARSE, SEQUENCE, ENCODE, DECODE, STORE, COMMIT, REPLY, DONE = range(5, 1
 # Each stage ends at one event of a write. `held` ends at the store's `Progress`.
 STAGES = ["client", "nbd", "shard", "link", "socket", "store", "held", "commit", "reply", "done"]
 STRIPE_BLOCKS = 256
-MIN_PAUSE_NS = 400_000
+MIN_PAUSE_NS = 300_000
 MAX_LOOKBACK_NS = 30_000_000
-MIN_IDLE_NS = 25_000
 MARK_PERIOD_NS = 5_000_000
-MIN_FULL_QUEUE_NS = 2_000_000
 
 
 @dataclasses.dataclass(frozen=True, order=True)
@@ -76,7 +74,7 @@ class Trace:
                 elif kind == COUNTERS:
                     self.counters[thread_id].append([time_ns, a, b, c, d])
                 elif kind == MARK:
-                    self.marks.append((time_ns, unpack_label(a)))
+                    self.marks += [(time_ns, unpack_label(a))] * (time_ns < end_ns)
                 elif kind == PROGRESS:
                     self.progress[node, b].append(Event(time_ns, thread_id, node, a))
                 else:
@@ -149,37 +147,31 @@ class Trace:
             return "blocked" if sleep_count else "stolen"
         return "faults" if fault_count * 3000 > half_ns // 4 else "cpu"
 
-    def find_pause(self, thread_id: int, start_ns: int, end_ns: int, has_work: bool) -> Pause | None:
-        """The longest pause of a thread in the interval, or in the busy period that precedes it.
+    def list_pauses(self, thread_id: int, start_ns: int, end_ns: int) -> list[Pause]:
+        """The long turns of a thread, and its long times between turns, cut to the interval."""
+        turns, pauses = self.turns[thread_id], []
+        first = max(bisect.bisect_left(turns, start_ns, key=lambda turn: turn[1]), 1)
+        last = bisect.bisect_left(turns, end_ns, key=lambda turn: turn[1])
+        for index in range(first, min(last + 1, len(turns))):
+            turn_start, turn_end, label, core = turns[index]
+            for start, end in ((turns[index - 1][1], turn_start), (turn_start, turn_end)):
+                if min(end, end_ns) - max(start, start_ns) > MIN_PAUSE_NS:
+                    cause = self.explain_interval(thread_id, start, end, core, end == turn_end)
+                    pauses.append(Pause(max(start, start_ns), min(end, end_ns), thread_id, f"{label}:{cause}"))
+        return pauses
 
-        `has_work`: the write waited for this thread, so a sleep in the interval is a pause too.
-        """
-        turns = self.turns[thread_id]
-        index = min(bisect.bisect_left(turns, end_ns, key=lambda turn: turn[1]), len(turns) - 1)
-        pauses = []
-        while index > 0 and turns[index][1] > start_ns - MAX_LOOKBACK_NS:
-            (start, end, label, core), previous_end = turns[index], turns[index - 1][1]
-            if end - start > MIN_PAUSE_NS and start < end_ns:
-                cause = self.explain_interval(thread_id, start, end, core, True)
-                pauses.append(Pause(start, end, thread_id, f"{label}:{cause}"))
-            if start - previous_end > MIN_PAUSE_NS:
-                cause = self.explain_interval(thread_id, previous_end, start, core, False)
-                if cause != "asleep":
-                    pauses.append(Pause(previous_end, start, thread_id, f"{label}:{cause}"))
-                elif has_work and min(start, end_ns) - max(previous_end, start_ns) > MIN_PAUSE_NS:
-                    pauses.append(Pause(max(previous_end, start_ns), start, thread_id, f"{label}:asleep"))
-            if start < start_ns and start - previous_end > MIN_IDLE_NS:
-                break
-            index -= 1
-        return max(pauses, key=lambda pause: pause.end_ns - pause.start_ns, default=None)
-
-    def find_stage_pause(self, path: list[Event], stage: int) -> Pause | None:
-        source, target = path[stage : stage + 2]
-        pauses = [
-            self.find_pause(thread_id, source.time_ns, target.time_ns, thread_id == target.thread_id)
-            for thread_id in {source.thread_id, target.thread_id} - {0}
-        ]
-        return max(filter(None, pauses), key=lambda p: p.end_ns - p.start_ns, default=None)
+    def find_pause(self, source: Event, target: Event) -> Pause:
+        """A thread also sleeps while it waits for the other one, so that is the less likely cause."""
+        pauses = self.list_pauses(target.thread_id, source.time_ns, target.time_ns)
+        if source.thread_id not in (0, target.thread_id):
+            source_pauses = self.list_pauses(source.thread_id, source.time_ns, target.time_ns)
+            is_blocked = self.get_label(source) == "Client"
+            pauses += [pause for pause in source_pauses if is_blocked or "asleep" not in pause.cause]
+        return max(
+            pauses,
+            key=lambda pause: (pause.end_ns - pause.start_ns) / (1 + ("asleep" in pause.cause)),
+            default=Pause(source.time_ns, source.time_ns, target.thread_id, f"{self.get_label(target)}:busy"),
+        )
 
     def get_label(self, event: Event) -> str:
         turns = self.turns[event.thread_id]
@@ -195,7 +187,7 @@ class Trace:
         nodes = collections.defaultdict(list)
         for thread_id, turns in self.turns.items():
             shares: dict[str, float] = collections.defaultdict(float)
-            for start, end, label, _ in turns:
+            for start, end, label, _ in (turn for turn in turns if turn[1] < self.end_ns):
                 shares[label[:2]] += 100 * (end - start) / (self.end_ns - self.start_ns)
             if parts := [f"{label}{share:.0f}" for label, share in shares.items() if share >= 8]:
                 nodes[self.thread_nodes[thread_id]].append("+".join(parts))
@@ -223,47 +215,54 @@ def count_functions(profile: Path, pauses: list[Pause]) -> collections.Counter[s
 
 
 def explain_trace(trace: Trace, profile: Path | None, is_verbose: bool) -> str:
-    paths = sorted(trace.list_paths(), key=lambda path: path[-1].time_ns - path[0].time_ns)
+    """A pause delays one write at once, and its backlog many later ones. Each slow write is therefore
+    charged to the sudden rises of the latency since that was last normal, by their sizes.
+    """
+    paths = sorted(trace.list_paths(), key=lambda path: path[0].time_ns)
     if len(paths) < 100:
         return " too few traced writes"
     durations = numpy.diff([[event.time_ns for event in path] for path in paths])
-    medians, slow_count = numpy.median(durations, axis=0), len(paths) // 100
+    medians, latencies = numpy.median(durations, axis=0), durations.sum(axis=1)
+    p50_ns, p90_ns, p99_ns = numpy.percentile(latencies, [50, 90, 99])
+    is_slow = latencies >= p99_ns
+    slow_count, normal_ns = int(is_slow.sum()), min(p90_ns, p50_ns + MIN_PAUSE_NS)
     causes: collections.Counter[str] = collections.Counter()
     marks: collections.Counter[str] = collections.Counter()
-    pauses, episodes = [], {}
-    send_times = numpy.array([path[1].time_ns for path in paths])
-    server_times = durations[:, 1:].sum(axis=1)
-    for index in range(len(paths) - slow_count, len(paths)):
-        path, row = paths[index], durations[index]
-        stage = int((row - medians).argmax())
-        pause = trace.find_stage_pause(path, stage)
-        if stage == 0 and (not pause or pause.cause.endswith("asleep")):
-            # The client's queue was full, so an earlier write has the cause.
-            is_earlier = (send_times > path[0].time_ns - MARK_PERIOD_NS) & (send_times <= path[1].time_ns)
-            earlier = int((server_times * is_earlier).argmax())
-            if server_times[earlier] > row[0] / 2 or server_times[earlier] > MIN_FULL_QUEUE_NS:
-                path, stage = paths[earlier], 1 + int((durations[earlier] - medians)[1:].argmax())
-                pause = trace.find_stage_pause(path, stage)
-        target = path[stage + 1]
-        cause = f"{STAGES[stage]}/{pause.cause if pause else trace.get_label(target) + ':busy'}"
-        causes[cause] += 1
-        marks.update(trace.list_recent_marks(target.time_ns))
-        pauses += [pause] if pause else []
-        pause_ms = (pause.end_ns - pause.start_ns) / 1e6 if pause else 0
-        episodes[(path[0].time_ns - trace.start_ns) // 10**7] = f"{row.sum() / 1e6:.1f} {cause} {pause_ms:.1f}"
-    slow_means = durations[-slow_count:].mean(axis=0)
+    max_rises: dict[str, float] = collections.defaultdict(float)
+    rises: list[tuple[float, str, Pause]] = []
+    pauses, details = {}, []
+    for index, path in enumerate(paths[1:], 1):
+        rise_ns = latencies[index] - max(latencies[index - 1], p50_ns)
+        if latencies[index] <= normal_ns:
+            rises = []
+        elif rise_ns > MIN_PAUSE_NS or (is_slow[index] and not rises):
+            stage = int((durations[index] - numpy.maximum(durations[index - 1], medians)).argmax())
+            pause = trace.find_pause(path[stage], path[stage + 1])
+            rises.append((max(rise_ns, MIN_PAUSE_NS), f"{STAGES[stage]}/{pause.cause}", pause))
+            if is_slow[index]:
+                time_ms = (path[0].time_ns - trace.start_ns) / 1e6
+                details.append(f"{time_ms:.1f} ms: +{rise_ns / 1e6:.1f} {rises[-1][1]}")
+        total_ns = sum(rise[0] for rise in rises)
+        for rise_ns, cause, pause in rises if is_slow[index] else []:
+            causes[cause] += rise_ns / total_ns
+            max_rises[cause] = max(max_rises[cause], rise_ns)
+            pauses[pause.thread_id, pause.start_ns] = pause
+            for label in trace.list_recent_marks(pause.end_ns):
+                marks[label] += rise_ns / total_ns
+    causes = collections.Counter({f"{key}+{max_rises[key] / 1e6:.1f}": count for key, count in causes.items()})
+    slow_means = durations[is_slow].mean(axis=0)
     mark_counts = collections.Counter(label for _, label in trace.marks)
     lines = [
         " ".join(f"{median / 1e4:.0f}/{mean / 1e4:.0f}" for median, mean in zip(medians, slow_means)),
         trace.format_loads(),
         format_shares(causes, slow_count, 7),
-        " ".join(f"{key}:{count}={100 * marks[key] // slow_count}" for key, count in mark_counts.items()),
+        " ".join(f"{key}:{count}={100 * marks[key] / slow_count:.0f}" for key, count in mark_counts.items()),
     ]
     if profile:
-        functions = count_functions(profile, pauses)
+        functions = count_functions(profile, list(pauses.values()))
         lines.append(f"{functions.total()}: {format_shares(functions, functions.total(), 6)}")
     if is_verbose:
-        lines += [f"{index * 10} ms: {text}" for index, text in sorted(episodes.items())]
+        lines += details
     return "".join(f"\n {line}" for line in lines if line)
 
 
@@ -319,7 +318,7 @@ def main() -> None:
     parser.add_argument("--cases", required=True, help="such as `256k 256k/1:a=1`; t=0 traces nothing, and p=1 lists the functions in the pauses")
     parser.add_argument("--size-mib", type=int, default=2048)
     parser.add_argument("--duration", type=int, default=3, help="seconds for each trial, up to 4")
-    parser.add_argument("--verbose", action="store_true", help="list the slowest write of each 10 ms")
+    parser.add_argument("--verbose", action="store_true", help="list each rise to a slow write")
     options = parser.parse_args(namespace=argparse.Namespace(client=None, command=None, threads=False))
     with tempfile.TemporaryDirectory(prefix="trace", dir="/dev/shm") as directory:
         os.environ["PV_TRACE"] = directory
