@@ -99,3 +99,97 @@ impl BatchMerger {
         self.requests.drain(..)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use pipevol_protocol::{BLOCK_SIZE, BlockData};
+
+    use super::*;
+    use crate::exchange::{OpenProof, Requester, ShardOutput, get_zeros};
+
+    const STEP: Duration = Duration::from_micros(10);
+
+    fn build_requester(now: Instant, client: u64) -> Requester {
+        let (client, request) = (ClientId(client), RequestKey::default());
+        Requester { client, export: None, request, part_index: 0, deadline: now }
+    }
+
+    fn build_write(now: Instant, client: u64, block_count: u64) -> ShardRequest {
+        let data = BlockData::new(get_zeros(block_count as usize * BLOCK_SIZE));
+        let operation = ShardOperation::Change {
+            change: Change::Whole(Mutation::Write { first_block: 0, data }),
+            is_durable: false,
+            proof: OpenProof { open_at: now, is_final: false },
+            sent_before: now,
+            forwarded: None,
+        };
+        ShardRequest(ClientMessage::Part(build_requester(now, client), operation))
+    }
+
+    /// Returns the client of each request that leaves.
+    fn list_due_clients(merger: &mut BatchMerger, now: Instant) -> Vec<u64> {
+        let get_client = |request: ShardRequest| match request.0 {
+            ClientMessage::Part(requester, _) => requester.client.0,
+            message => panic!("unexpected {message:?}"),
+        };
+        merger.take_due_requests(now).map(get_client).collect()
+    }
+
+    /// A write of client 1 is in flight since `start`, and those of clients 2 and 3 are held.
+    fn create_holding_merger(start: Instant) -> BatchMerger {
+        let mut merger = BatchMerger::new(start);
+        for (client, expected_clients) in [(1, vec![1]), (2, vec![]), (3, vec![])] {
+            merger.queue_request(start, build_write(start, client, 1));
+            assert_eq!(list_due_clients(&mut merger, start), expected_clients);
+        }
+        merger
+    }
+
+    #[test]
+    fn writes_of_one_connection_are_never_held() {
+        let now = Instant::now();
+        let mut merger = BatchMerger::new(now);
+        for _ in 0..3 {
+            merger.queue_request(now, build_write(now, 1, 1));
+            assert_eq!(list_due_clients(&mut merger, now), [1]);
+            assert_eq!(merger.poll_timeout(), None);
+        }
+    }
+
+    #[test]
+    fn held_writes_leave_at_the_reply_to_the_previous_batch_or_at_the_timeout() {
+        let start = Instant::now();
+        let mut merger = create_holding_merger(start);
+        let build_reply = |client| build_requester(start, client).into_reply(Ok(ShardOutput::Done));
+        merger.handle_reply(&build_reply(4));
+        assert_eq!(list_due_clients(&mut merger, start + STEP), [0; 0]);
+        merger.handle_reply(&build_reply(1));
+        assert_eq!(list_due_clients(&mut merger, start + STEP), [2, 3]);
+
+        let mut merger = create_holding_merger(start);
+        let deadline = merger.poll_timeout().unwrap();
+        assert_eq!(deadline, start + MAX_BATCH_INTERVAL);
+        assert_eq!(list_due_clients(&mut merger, deadline - STEP), [0; 0]);
+        assert_eq!(list_due_clients(&mut merger, deadline), [2, 3]);
+    }
+
+    #[test]
+    fn flush_or_large_write_leaves_at_once_after_the_held_writes() {
+        let now = Instant::now();
+        let flush = ShardOperation::Flush { needs_round: true };
+        let flush = ShardRequest(ClientMessage::Part(build_requester(now, 4), flush));
+        for request in [flush, build_write(now, 4, MAX_HELD_BLOCK_COUNT)] {
+            let mut merger = create_holding_merger(now);
+            merger.queue_request(now, request);
+            assert_eq!(list_due_clients(&mut merger, now), [2, 3, 4]);
+        }
+    }
+
+    #[test]
+    fn no_write_is_held_while_a_client_keeps_its_queue_full() {
+        let now = Instant::now();
+        let mut merger = create_holding_merger(now);
+        merger.suspend_merging(now);
+        assert_eq!(list_due_clients(&mut merger, now + STEP), [2, 3]);
+    }
+}

@@ -124,10 +124,19 @@ mod tests {
     }
 
     #[test]
+    fn one_busy_window_starts_offloading_only_if_it_saturates_the_task() {
+        for (load, is_offloading) in [(0.85, false), (0.95, true)] {
+            let mut policy = OffloadPolicy::new(Instant::now(), 0.75);
+            run_windows(&mut policy, [0.55, 0.8], 100);
+            assert_eq!(run_windows(&mut policy, [load, load], 1), [is_offloading]);
+        }
+    }
+
+    #[test]
     fn load_between_the_two_limits_seldom_stops_offloading() {
         let decisions =
             run_windows(&mut OffloadPolicy::new(Instant::now(), 0.75), [0.8, 0.8], 2000);
-        assert_eq!(decisions.iter().filter(|is_offloading| !**is_offloading).count(), 7);
+        assert_eq!(decisions.windows(2).filter(|pair| pair == &[true, false]).count(), 7);
     }
 
     #[test]
