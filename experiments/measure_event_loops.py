@@ -31,9 +31,7 @@ executable, with those switches."""
 
 
 class Cluster:
-    def __init__(
-        self, executable: str, client: str, directory: Path, size_mib: int
-    ) -> None:
+    def __init__(self, executable: str, client: str, directory: Path, size_mib: int) -> None:
         self.executable, self.client, self.size_mib = executable, client, size_mib
         self.switch_file = directory / "switches"
         self.environment = {
@@ -43,16 +41,12 @@ class Cluster:
         }
         self.uris: dict[str, str] = {}
         self.used_at: dict[str, float] = {}
-        self.run_command(
-            f"up --data-dir {directory} --detach --fault-injection --encrypt-loopback"
-        )
+        self.run_command(f"up --data-dir {directory} --detach --fault-injection --encrypt-loopback")
         self.run_command("fault set replica-1 --latency 100us --flush-stall 50ms")
         self.run_command("fault set replica-2 --latency 100us")
         self.run_command("fault set replica-3 --latency 100us")
         nodes = json.loads(self.run_command("node list --json"))
-        self.pids = {
-            node["name"]: node["pid"] for node in nodes if node["role"] != "manager"
-        }
+        self.pids = {node["name"]: node["pid"] for node in nodes if node["role"] != "manager"}
 
     def run_command(self, arguments: str) -> str:
         command = [self.executable, *arguments.split()]
@@ -63,16 +57,12 @@ class Cluster:
             raise RuntimeError(f"{command} failed: {result.stderr}")
         return result.stdout.strip()
 
-    def find_or_create_volume(
-        self, name: str, size_mib: int, suffixes: list[str]
-    ) -> str:
+    def find_or_create_volume(self, name: str, size_mib: int, suffixes: list[str]) -> str:
         """Returns the arguments of `pipevol bench` for a volume that was filled."""
         suffixes = [suffix for suffix in suffixes if suffix not in "zml"]
         name = "-".join([name, *suffixes])
         if name not in self.uris:
-            shards = "".join(
-                f"--shards {suffix}" for suffix in suffixes if suffix.isdigit()
-            )
+            shards = "".join(f"--shards {suffix}" for suffix in suffixes if suffix.isdigit())
             frontend = "--frontend vhost-user-blk" if "v" in suffixes else ""
             self.run_command(f"volume create {name} --size {size_mib}M {shards}")
             self.uris[name] = self.run_command(f"volume attach {name} {frontend}")
@@ -97,9 +87,7 @@ class Cluster:
 
         def list_light_commands(count: int, load: str) -> list[str]:
             names = (f"light{index}" for index in range(count))
-            volumes = [
-                self.find_or_create_volume(n, LIGHT_VOLUME_MIB, suffixes) for n in names
-            ]
+            volumes = [self.find_or_create_volume(n, LIGHT_VOLUME_MIB, suffixes) for n in names]
             with ThreadPoolExecutor(count) as executor:
                 list(executor.map(self.age_volume, volumes))
             return [f"{self.client} {volume} {timing} {load}" for volume in volumes]
@@ -111,9 +99,7 @@ class Cluster:
             return list_light_commands(int(count), f"--rate {rate} --flush-rate 100")
         volume = self.find_or_create_volume("main", self.size_mib, suffixes)
         self.age_volume(volume)
-        bench = f"{self.client} {volume} {timing}" + " --connections 4" * (
-            "m" in suffixes
-        )
+        bench = f"{self.client} {volume} {timing}" + " --connections 4" * ("m" in suffixes)
         bench += " --request-size 256K" * ("l" in suffixes)
         if name.startswith("fio"):
             return [
@@ -132,14 +118,10 @@ class Cluster:
         if name == "commit":
             return [f"{bench} --workload flush --queue-depth 1"]
         if name.endswith("k"):
-            return [
-                f"{bench} --rate {name[:-1]}000 --flush-rate 500 --queue-depth 1024"
-            ]
+            return [f"{bench} --rate {name[:-1]}000 --flush-rate 500 --queue-depth 1024"]
         workload = name.rstrip("0123456789")
         depth = name.removeprefix(workload)
-        return [
-            f"{bench} --workload {workload.replace('qd', 'write')} --queue-depth {depth}"
-        ]
+        return [f"{bench} --workload {workload.replace('qd', 'write')} --queue-depth {depth}"]
 
     def count_evictions(self) -> int:
         volumes = json.loads(self.run_command("volume list --json"))
@@ -152,9 +134,7 @@ class Cluster:
             for task in Path(f"/proc/{pid}/task").iterdir():
                 with contextlib.suppress(OSError):
                     name = f"{(task / 'comm').read_text().strip()}/{task.name}"
-                    samples[node, name] = list(
-                        map(int, (task / "schedstat").read_text().split())
-                    )
+                    samples[node, name] = list(map(int, (task / "schedstat").read_text().split()))
         return samples
 
 
@@ -162,14 +142,10 @@ class Cluster:
 def start_cluster(executable: str, options: argparse.Namespace) -> Iterator[Cluster]:
     directory = Path(tempfile.mkdtemp(prefix="event-loops", dir="/dev/shm"))
     try:
-        yield Cluster(
-            executable, options.client or executable, directory, options.size_mib
-        )
+        yield Cluster(executable, options.client or executable, directory, options.size_mib)
     finally:
         subprocess.run(
-            [executable, "down", "--data-dir", directory],
-            capture_output=True,
-            check=False,
+            [executable, "down", "--data-dir", directory], capture_output=True, check=False
         )
         shutil.rmtree(directory, ignore_errors=True)
 
@@ -183,9 +159,7 @@ def parse_report(output: bytes) -> dict[str, Any]:
     if "jobs" not in report:
         return report
     write = report["jobs"][0]["write"]
-    p50_ns, p99_ns = (
-        write["clat_ns"]["percentile"][f"{key}.000000"] for key in (50, 99)
-    )
+    p50_ns, p99_ns = (write["clat_ns"]["percentile"][f"{key}.000000"] for key in (50, 99))
     latencies = {"p50_ms": p50_ns / 1e6, "p99_ms": p99_ns / 1e6}
     return {"iops": write["iops"], "write": latencies, "read": None, "flush": None}
 
@@ -205,17 +179,11 @@ def run_trial(cluster: Cluster, case: str, options: argparse.Namespace) -> str:
     commands = cluster.list_commands(case, options.duration)
     previous_evictions = cluster.count_evictions()
     processes = [
-        subprocess.Popen(
-            command.split(), stdout=subprocess.PIPE, stderr=subprocess.DEVNULL
-        )
+        subprocess.Popen(command.split(), stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
         for command in commands
     ]
     time.sleep(WARMUP_S + 0.2)
-    initial, stolen_s, started_at = (
-        cluster.sample_threads(),
-        read_stolen_seconds(),
-        time.time(),
-    )
+    initial, stolen_s, started_at = cluster.sample_threads(), read_stolen_seconds(), time.time()
     if options.command:
         pids = ",".join(map(str, cluster.pids.values()))
         subprocess.run(
@@ -229,32 +197,21 @@ def run_trial(cluster: Cluster, case: str, options: argparse.Namespace) -> str:
     stolen_cores = (read_stolen_seconds() - stolen_s) / elapsed_s
     reports = [parse_report(process.communicate()[0]) for process in processes]
     rates = {
-        key: [
-            (new - old) / elapsed_s
-            for new, old in zip(values, initial.get(key, [0, 0, 0]))
-        ]
+        key: [(new - old) / elapsed_s for new, old in zip(values, initial.get(key, [0, 0, 0]))]
         for key, values in final.items()
     }
     cores = sum(values[0] for values in rates.values()) / 1e9
-    controller_cores = (
-        sum(rates[key][0] for key in rates if key[0].startswith("controller")) / 1e9
-    )
+    controller_cores = sum(rates[key][0] for key in rates if key[0].startswith("controller")) / 1e9
     switch_rate = sum(values[2] for values in rates.values())
     result = f"{format_reports(case, reports)} c{cores:.2f}({controller_cores:.2f})"
-    result += f" {switch_rate / 1000:.0f}kcs" + f" stolen{stolen_cores:.2f}" * (
-        stolen_cores > 0
-    )
+    result += f" {switch_rate / 1000:.0f}kcs" + f" stolen{stolen_cores:.2f}" * (stolen_cores > 0)
     if eviction_count := cluster.count_evictions() - previous_evictions:
         result += f" evicted{eviction_count}"
-    if exit_codes := [
-        process.returncode for process in processes if process.returncode
-    ]:
+    if exit_codes := [process.returncode for process in processes if process.returncode]:
         result += f" failed{exit_codes}"
     for node in ("controller-1", "replica-1") if options.threads else ():
         loads = (values[0] / 1e7 for key, values in rates.items() if key[0] == node)
-        result += f" {node[0]}:" + ",".join(
-            f"{load:.0f}" for load in loads if load >= 3
-        )
+        result += f" {node[0]}:" + ",".join(f"{load:.0f}" for load in loads if load >= 3)
     return result
 
 
@@ -262,37 +219,21 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("executables", nargs="+")
     parser.add_argument("--cases", required=True, help=CASE_HELP)
-    parser.add_argument(
-        "--switches", default="", help="sets such as `a=1,b=2` for the last one"
-    )
+    parser.add_argument("--switches", default="", help="sets such as `a=1,b=2` for the last one")
     parser.add_argument("--client", help="the executable that generates the load")
     parser.add_argument("--size-mib", type=int, default=1024)
-    parser.add_argument(
-        "--duration", type=int, default=3, help="seconds for each trial"
-    )
+    parser.add_argument("--duration", type=int, default=3, help="seconds for each trial")
     parser.add_argument("--rounds", type=int, default=1)
-    parser.add_argument(
-        "--threads", action="store_true", help="print each busy thread's load"
-    )
-    parser.add_argument(
-        "--command", help="runs during each trial, with {pids} replaced"
-    )
+    parser.add_argument("--threads", action="store_true", help="print each busy thread's load")
+    parser.add_argument("--command", help="runs during each trial, with {pids} replaced")
     options = parser.parse_args()
     with contextlib.ExitStack() as stack:
-        clusters = [
-            stack.enter_context(start_cluster(e, options)) for e in options.executables
-        ]
-        variants = [
-            (f"#{index}", cluster, "") for index, cluster in enumerate(clusters[:-1])
-        ]
-        variants += [
-            (name, clusters[-1], name) for name in options.switches.split() or ["new"]
-        ]
+        clusters = [stack.enter_context(start_cluster(e, options)) for e in options.executables]
+        variants = [(f"#{index}", cluster, "") for index, cluster in enumerate(clusters[:-1])]
+        variants += [(name, clusters[-1], name) for name in options.switches.split() or ["new"]]
         for entry in options.cases.split() * options.rounds:
             case, separator, own = entry.partition(":")
-            for name, cluster, switches in (
-                [(own, clusters[-1], own)] if separator else variants
-            ):
+            for name, cluster, switches in [(own, clusters[-1], own)] if separator else variants:
                 cluster.switch_file.write_text(switches)
                 print(case, name, run_trial(cluster, case, options), flush=True)
 

@@ -14,6 +14,7 @@ import os
 import subprocess
 import tempfile
 import time
+from collections.abc import Mapping
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 from typing import Any
@@ -24,18 +25,7 @@ import numpy
 TURN, COUNTERS, MARK, PROGRESS = range(1, 5)
 SUBMIT, PARSE, SEQUENCE, ENCODE, DECODE, STORE, COMMIT, REPLY, DONE = range(5, 14)
 # Each stage ends at one event of a write. `held` ends at the store's `Progress`.
-STAGES = [
-    "client",
-    "nbd",
-    "shard",
-    "link",
-    "socket",
-    "store",
-    "held",
-    "commit",
-    "reply",
-    "done",
-]
+STAGES = ["client", "nbd", "shard", "link", "socket", "store", "held", "commit", "reply", "done"]
 STRIPE_BLOCKS = 256
 MIN_PAUSE_NS = 300_000
 MAX_LOOKBACK_NS = 30_000_000
@@ -65,32 +55,22 @@ def unpack_label(packed: int) -> str:
 class Trace:
     """The events of all processes between two instants."""
 
-    def __init__(
-        self, node_records: dict[int, Any], start_ns: int, end_ns: int
-    ) -> None:
+    def __init__(self, node_records: dict[int, Any], start_ns: int, end_ns: int) -> None:
         self.start_ns, self.end_ns = start_ns, end_ns
         # Rows of start, end, label and core; and of time, CPU time, run-queue delay, faults, sleeps.
-        self.turns: dict[int, list[tuple[int, int, str, int]]] = (
-            collections.defaultdict(list)
-        )
+        self.turns: dict[int, list[tuple[int, int, str, int]]] = collections.defaultdict(list)
         self.counters: dict[int, list[list[int]]] = collections.defaultdict(list)
         self.events: dict[tuple[int, int], list[Event]] = collections.defaultdict(list)
-        self.progress: dict[tuple[int, int], list[Event]] = collections.defaultdict(
-            list
-        )
+        self.progress: dict[tuple[int, int], list[Event]] = collections.defaultdict(list)
         self.marks: list[tuple[int, str]] = []
         self.thread_nodes: dict[int, int] = {}
         labels: dict[int, str] = {}
         for node, records in node_records.items():
-            for time_ns, header, a, b, c, d in records[
-                records[:, 0].argsort()
-            ].tolist():
+            for time_ns, header, a, b, c, d in records[records[:, 0].argsort()].tolist():
                 kind, thread_id = header & 0xFF, header >> 32
                 if kind == TURN:
                     label = labels.get(b) or labels.setdefault(b, unpack_label(b))
-                    self.turns[thread_id].append(
-                        (a, time_ns, label, header >> 8 & 0xFFF)
-                    )
+                    self.turns[thread_id].append((a, time_ns, label, header >> 8 & 0xFFF))
                     self.thread_nodes[thread_id] = node
                 elif kind == COUNTERS:
                     self.counters[thread_id].append([time_ns, a, b, c, d])
@@ -103,13 +83,9 @@ class Trace:
         self.marks.sort()
         self.shard_count = len({shard for _, shard in self.progress})
 
-    def list_events(
-        self, kind: int, block: int, start_ns: int, end_ns: int
-    ) -> list[Event]:
+    def list_events(self, kind: int, block: int, start_ns: int, end_ns: int) -> list[Event]:
         return sorted(
-            e
-            for e in self.events.get((kind, block), [])
-            if start_ns <= e.time_ns <= end_ns
+            e for e in self.events.get((kind, block), []) if start_ns <= e.time_ns <= end_ns
         )
 
     def find_path(self, block: int, done: Event) -> list[Event] | None:
@@ -118,43 +94,25 @@ class Trace:
         shard_block = stripe // self.shard_count * STRIPE_BLOCKS + offset
         found = {
             kind: self.list_events(
-                kind,
-                shard_block if SEQUENCE <= kind <= COMMIT else block,
-                done.value,
-                done.time_ns,
+                kind, shard_block if SEQUENCE <= kind <= COMMIT else block, done.value, done.time_ns
             )
             for kind in range(SUBMIT, DONE)
         }
-        if any(
-            len(found[kind]) != 1 for kind in (SUBMIT, PARSE, SEQUENCE, COMMIT, REPLY)
-        ):
+        if any(len(found[kind]) != 1 for kind in (SUBMIT, PARSE, SEQUENCE, COMMIT, REPLY)):
             return None
         paths = []
         for store in found[STORE]:
             answers = self.progress[store.node, found[SEQUENCE][0].value]
-            index = bisect.bisect_left(
-                answers, store.value, key=lambda event: event.value
-            )
-            for decode in (
-                event for event in found[DECODE] if event.node == store.node
-            ):
-                for encode in (
-                    event for event in found[ENCODE] if event.value == decode.value
-                ):
+            index = bisect.bisect_left(answers, store.value, key=lambda event: event.value)
+            for decode in (event for event in found[DECODE] if event.node == store.node):
+                for encode in (event for event in found[ENCODE] if event.value == decode.value):
                     paths += [
-                        [encode, decode, store, answer]
-                        for answer in answers[index : index + 1]
+                        [encode, decode, store, answer] for answer in answers[index : index + 1]
                     ]
         if not paths:
             return None
         head = [Event(done.value), *found[SUBMIT], *found[PARSE], *found[SEQUENCE]]
-        return [
-            *head,
-            *max(paths, key=lambda path: path[-1]),
-            *found[COMMIT],
-            *found[REPLY],
-            done,
-        ]
+        return [*head, *max(paths, key=lambda path: path[-1]), *found[COMMIT], *found[REPLY], done]
 
     def list_paths(self) -> list[list[Event]]:
         writes = [
@@ -166,21 +124,14 @@ class Trace:
         ]
         return [path for write in writes if (path := self.find_path(*write))]
 
-    def subtract_counters(
-        self, thread_id: int, start_ns: int, end_ns: int
-    ) -> list[int]:
+    def subtract_counters(self, thread_id: int, start_ns: int, end_ns: int) -> list[int]:
         """Over the shortest sampled interval that contains the given one."""
         rows = self.counters[thread_id]
         first = max(bisect.bisect_right(rows, start_ns, key=lambda row: row[0]) - 1, 0)
-        last = min(
-            bisect.bisect_left(rows, end_ns - 20_000, key=lambda row: row[0]),
-            len(rows) - 1,
-        )
+        last = min(bisect.bisect_left(rows, end_ns - 20_000, key=lambda row: row[0]), len(rows) - 1)
         return [new - old for new, old in zip(rows[last], rows[first])]
 
-    def name_core_user(
-        self, core: int, start_ns: int, end_ns: int, waiter_id: int
-    ) -> str:
+    def name_core_user(self, core: int, start_ns: int, end_ns: int, waiter_id: int) -> str:
         for thread_id, turns in self.turns.items():
             index = bisect.bisect_left(turns, end_ns, key=lambda turn: turn[0])
             for start, end, _, turn_core in turns[max(index - 6, 0) : index]:
@@ -196,8 +147,8 @@ class Trace:
     def explain_interval(
         self, thread_id: int, start_ns: int, end_ns: int, core: int, is_turn: bool
     ) -> str:
-        elapsed_ns, cpu_ns, queued_ns, fault_count, sleep_count = (
-            self.subtract_counters(thread_id, start_ns, end_ns)
+        elapsed_ns, cpu_ns, queued_ns, fault_count, sleep_count = self.subtract_counters(
+            thread_id, start_ns, end_ns
         )
         half_ns = (end_ns - start_ns) // 2
         if queued_ns > min(half_ns, MIN_PAUSE_NS):
@@ -215,21 +166,11 @@ class Trace:
         last = bisect.bisect_left(turns, end_ns, key=lambda turn: turn[1])
         for index in range(first, min(last + 1, len(turns))):
             turn_start, turn_end, label, core = turns[index]
-            for start, end in (
-                (turns[index - 1][1], turn_start),
-                (turn_start, turn_end),
-            ):
+            for start, end in ((turns[index - 1][1], turn_start), (turn_start, turn_end)):
                 if min(end, end_ns) - max(start, start_ns) > MIN_PAUSE_NS:
-                    cause = self.explain_interval(
-                        thread_id, start, end, core, end == turn_end
-                    )
+                    cause = self.explain_interval(thread_id, start, end, core, end == turn_end)
                     pauses.append(
-                        Pause(
-                            max(start, start_ns),
-                            min(end, end_ns),
-                            thread_id,
-                            f"{label}:{cause}",
-                        )
+                        Pause(max(start, start_ns), min(end, end_ns), thread_id, f"{label}:{cause}")
                     )
         return pauses
 
@@ -237,25 +178,16 @@ class Trace:
         """A thread also sleeps while it waits for the other one, so that is the less likely cause."""
         pauses = self.list_pauses(target.thread_id, source.time_ns, target.time_ns)
         if source.thread_id not in (0, target.thread_id):
-            source_pauses = self.list_pauses(
-                source.thread_id, source.time_ns, target.time_ns
-            )
+            source_pauses = self.list_pauses(source.thread_id, source.time_ns, target.time_ns)
             is_blocked = self.get_label(source) == "Client"
             pauses += [
-                pause
-                for pause in source_pauses
-                if is_blocked or "asleep" not in pause.cause
+                pause for pause in source_pauses if is_blocked or "asleep" not in pause.cause
             ]
         return max(
             pauses,
-            key=lambda pause: (
-                (pause.end_ns - pause.start_ns) / (1 + ("asleep" in pause.cause))
-            ),
+            key=lambda pause: (pause.end_ns - pause.start_ns) / (1 + ("asleep" in pause.cause)),
             default=Pause(
-                source.time_ns,
-                source.time_ns,
-                target.thread_id,
-                f"{self.get_label(target)}:busy",
+                source.time_ns, source.time_ns, target.thread_id, f"{self.get_label(target)}:busy"
             ),
         )
 
@@ -267,12 +199,7 @@ class Trace:
     def list_recent_marks(self, time_ns: int) -> list[str]:
         first = bisect.bisect_left(self.marks, (time_ns - MARK_PERIOD_NS,))
         return sorted(
-            {
-                label
-                for _, label in self.marks[
-                    first : bisect.bisect(self.marks, (time_ns,))
-                ]
-            }
+            {label for _, label in self.marks[first : bisect.bisect(self.marks, (time_ns,))]}
         )
 
     def format_loads(self) -> str:
@@ -280,22 +207,17 @@ class Trace:
         nodes = collections.defaultdict(list)
         for thread_id, turns in self.turns.items():
             shares: dict[str, float] = collections.defaultdict(float)
-            for start, end, label, _ in (
-                turn for turn in turns if turn[1] < self.end_ns
-            ):
+            for start, end, label, _ in (turn for turn in turns if turn[1] < self.end_ns):
                 shares[label[:2]] += 100 * (end - start) / (self.end_ns - self.start_ns)
-            if parts := [
-                f"{label}{share:.0f}" for label, share in shares.items() if share >= 8
-            ]:
+            if parts := [f"{label}{share:.0f}" for label, share in shares.items() if share >= 8]:
                 nodes[self.thread_nodes[thread_id]].append("+".join(parts))
         texts = sorted(",".join(sorted(loads)) for loads in nodes.values())
-        return " ".join(
-            [t for t in texts if "St" not in t] + [t for t in texts if "St" in t][:1]
-        )
+        return " ".join([t for t in texts if "St" not in t] + [t for t in texts if "St" in t][:1])
 
 
-def format_shares(counts: collections.Counter[Any], total: int, limit: int) -> str:
-    shares = ((key, 100 * count / total) for key, count in counts.most_common(limit))
+def format_shares(counts: Mapping[str, float], total: int, limit: int) -> str:
+    keys = sorted(counts, key=lambda key: -counts[key])[:limit]
+    shares = ((key, 100 * counts[key] / total) for key in keys)
     return " ".join(f"{key}={share:.0f}" for key, share in shares if share >= 2.5)
 
 
@@ -327,8 +249,8 @@ def explain_trace(trace: Trace, profile: Path | None, is_verbose: bool) -> str:
     p50_ns, p90_ns, p99_ns = numpy.percentile(latencies, [50, 90, 99])
     is_slow = latencies >= p99_ns
     slow_count, normal_ns = int(is_slow.sum()), min(p90_ns, p50_ns + MIN_PAUSE_NS)
-    causes: collections.Counter[str] = collections.Counter()
-    marks: collections.Counter[str] = collections.Counter()
+    causes: dict[str, float] = collections.defaultdict(float)
+    marks: dict[str, float] = collections.defaultdict(float)
     max_rises: dict[str, float] = collections.defaultdict(float)
     rises: list[tuple[float, str, Pause]] = []
     pauses, details = {}, []
@@ -337,15 +259,9 @@ def explain_trace(trace: Trace, profile: Path | None, is_verbose: bool) -> str:
         if latencies[index] <= normal_ns:
             rises = []
         elif rise_ns > MIN_PAUSE_NS or (is_slow[index] and not rises):
-            stage = int(
-                (
-                    durations[index] - numpy.maximum(durations[index - 1], medians)
-                ).argmax()
-            )
+            stage = int((durations[index] - numpy.maximum(durations[index - 1], medians)).argmax())
             pause = trace.find_pause(path[stage], path[stage + 1])
-            rises.append(
-                (max(rise_ns, MIN_PAUSE_NS), f"{STAGES[stage]}/{pause.cause}", pause)
-            )
+            rises.append((max(rise_ns, MIN_PAUSE_NS), f"{STAGES[stage]}/{pause.cause}", pause))
             if is_slow[index]:
                 time_ms = (path[0].time_ns - trace.start_ns) / 1e6
                 details.append(f"{time_ms:.1f} ms: +{rise_ns / 1e6:.1f} {rises[-1][1]}")
@@ -356,15 +272,12 @@ def explain_trace(trace: Trace, profile: Path | None, is_verbose: bool) -> str:
             pauses[pause.thread_id, pause.start_ns] = pause
             for label in trace.list_recent_marks(pause.end_ns):
                 marks[label] += rise_ns / total_ns
-    causes = collections.Counter(
-        {f"{key}+{max_rises[key] / 1e6:.1f}": count for key, count in causes.items()}
-    )
+    causes = {f"{key}+{max_rises[key] / 1e6:.1f}": count for key, count in causes.items()}
     slow_means = durations[is_slow].mean(axis=0)
     mark_counts = collections.Counter(label for _, label in trace.marks)
     lines = [
         " ".join(
-            f"{median / 1e4:.0f}/{mean / 1e4:.0f}"
-            for median, mean in zip(medians, slow_means)
+            f"{median / 1e4:.0f}/{mean / 1e4:.0f}" for median, mean in zip(medians, slow_means)
         ),
         trace.format_loads(),
         format_shares(causes, slow_count, 7),
@@ -375,9 +288,7 @@ def explain_trace(trace: Trace, profile: Path | None, is_verbose: bool) -> str:
     ]
     if profile:
         functions = count_functions(profile, list(pauses.values()))
-        lines.append(
-            f"{functions.total()}: {format_shares(functions, functions.total(), 6)}"
-        )
+        lines.append(f"{functions.total()}: {format_shares(functions, functions.total(), 6)}")
     if is_verbose:
         lines += details
     return "".join(f"\n {line}" for line in lines if line)
@@ -402,23 +313,15 @@ def read_records(path: Path) -> Any:
     return numpy.fromfile(path, dtype=numpy.int64).reshape(-1, 6)
 
 
-def run_traced_trial(
-    cluster: driver.Cluster, entry: str, options: argparse.Namespace
-) -> Trial:
+def run_traced_trial(cluster: driver.Cluster, entry: str, options: argparse.Namespace) -> Trial:
     directory = Path(os.environ["PV_TRACE"])
     case, _, switches = entry.partition(":")
     cluster.switch_file.write_text(switches)
     cluster.list_commands(case, options.duration)
-    profile = (
-        directory / f"profile-{time.monotonic_ns()}"
-        if "p=1" in switches.split(",")
-        else None
-    )
+    profile = directory / f"profile-{time.monotonic_ns()}" if "p=1" in switches.split(",") else None
     with contextlib.ExitStack() as stack:
         if profile:
-            command = (
-                f"perf record -q -N -B -a -e cpu-clock -F 3000 -k mono -o {profile}"
-            )
+            command = f"perf record -q -N -B -a -e cpu-clock -F 3000 -k mono -o {profile}"
             recorder = stack.enter_context(subprocess.Popen(command.split()))
             stack.callback(recorder.terminate)
             time.sleep(0.5)
@@ -428,9 +331,7 @@ def run_traced_trial(
         send_times = records[records[:, 1] & 0xFF == SUBMIT][:, 3]
         if len(send_times):
             trial.end_ns = int(send_times.max())
-            trial.start_ns = max(
-                trial.end_ns - options.duration * 10**9, int(send_times.min())
-            )
+            trial.start_ns = max(trial.end_ns - options.duration * 10**9, int(send_times.min()))
             for path in [client_path, *directory.glob("node.*")]:
                 records = read_records(path)
                 is_recent = records[:, 0] >= trial.start_ns - MAX_LOOKBACK_NS
@@ -448,12 +349,8 @@ def main() -> None:
         help="such as `256k 256k/1:a=1`; t=0 traces nothing, and p=1 lists the functions in the pauses",
     )
     parser.add_argument("--size-mib", type=int, default=2048)
-    parser.add_argument(
-        "--duration", type=int, default=3, help="seconds for each trial, up to 4"
-    )
-    parser.add_argument(
-        "--verbose", action="store_true", help="list each rise to a slow write"
-    )
+    parser.add_argument("--duration", type=int, default=3, help="seconds for each trial, up to 4")
+    parser.add_argument("--verbose", action="store_true", help="list each rise to a slow write")
     options = parser.parse_args(
         namespace=argparse.Namespace(client=None, command=None, threads=False)
     )
@@ -461,10 +358,7 @@ def main() -> None:
         os.environ["PV_TRACE"] = directory
         with driver.start_cluster(options.executable, options) as cluster:
             os.environ["PV_SWITCHES"] = str(cluster.switch_file)
-            trials = [
-                run_traced_trial(cluster, entry, options)
-                for entry in options.cases.split()
-            ]
+            trials = [run_traced_trial(cluster, entry, options) for entry in options.cases.split()]
         with ProcessPoolExecutor() as executor:
             for report in executor.map(
                 Trial.format_report, trials, [options.verbose] * len(trials)
