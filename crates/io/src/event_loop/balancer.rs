@@ -41,6 +41,8 @@ const MIXED_LIMITS: Limits = Limits { packing_load: 200, shedding_load: 300, pea
 const MAX_LIGHT_LOAD: Load = 500;
 /// It is heavy above this one.
 const MIN_HEAVY_LOAD: Load = 1500;
+/// A node has many light volumes once their loads sum to this, or fill its loops, and until they fall to a third.
+const MANY_LIGHT_VOLUMES_LOAD: Load = 1200;
 /// Up to this load, such as that of their pings, other volumes do not make a loop shared.
 const NEGLIGIBLE_LOAD: Load = 40;
 /// A task moves between two busy loops only if the load beside it falls by this much.
@@ -144,6 +146,15 @@ impl Balancer {
     pub fn has_light_volumes(&self) -> bool {
         let light = self.volume_loads.iter().filter(|(volume, _)| self.is_light(**volume));
         has_several_loads(light.map(|(_, load)| *load))
+    }
+
+    /// `previous` is the last result.
+    pub fn has_many_light_volumes(&self, previous: bool) -> bool {
+        let capacity = self.loops.len() as Load * LIGHT_VOLUMES_LIMITS.packing_load;
+        let start_load = MANY_LIGHT_VOLUMES_LOAD.min(capacity);
+        let light_load: Load =
+            self.volume_loads.values().filter(|load| **load <= MAX_LIGHT_LOAD).sum();
+        light_load > if previous { start_load / 3 } else { start_load }
     }
 
     fn get_limits(&self, index: usize, volume: VolumeId) -> Limits {
@@ -273,6 +284,17 @@ mod tests {
         let build_volumes = |count, load| Vec::from_iter((1..=count).map(|volume| (volume, load)));
         assert!(build_balancer(&[&build_volumes(4, 20)]).has_light_volumes());
         assert!(!build_balancer(&[&build_volumes(15, 1)]).has_light_volumes());
+    }
+
+    #[test]
+    fn many_light_volumes_start_at_a_higher_load_than_they_end() {
+        let has_many = |load, previous| {
+            let loops: [&[_]; 3] = [&[(1, 900)], &[(2, load), (3, load)], &[(4, load)]];
+            build_balancer(&loops).has_many_light_volumes(previous)
+        };
+        assert_eq!([100, 200, 450].map(|load| has_many(load, false)), [false, false, true]);
+        assert_eq!([100, 200, 450].map(|load| has_many(load, true)), [false, true, true]);
+        assert!(build_balancer(&[&[(1, 400), (2, 400)]]).has_many_light_volumes(false));
     }
 
     #[test]

@@ -94,6 +94,11 @@ impl Context {
         self.handle.family.polling_request_count.fetch_add(1, Ordering::Relaxed);
     }
 
+    /// Whether light volumes together take about a core or more of this node.
+    pub fn has_many_light_volumes(&self) -> bool {
+        self.handle.loops.has_many_light_volumes.load(Ordering::Relaxed)
+    }
+
     /// Runs a task of the same volume, whose turns count toward this one's [`super::OffloadPolicy`].
     pub(crate) fn spawn_subtask<T: Task>(
         &self,

@@ -57,6 +57,7 @@ impl EventLoopPool {
             dedicated_pools: Mutex::new(Some(Vec::new())),
             stage_registry,
             polling_budget,
+            has_many_light_volumes: false.into(),
         }))
     }
 
@@ -126,6 +127,8 @@ pub(super) struct Loops {
     pub stage_registry: StageRegistry,
     /// Shared with the dedicated pools.
     pub polling_budget: Arc<PollingBudget>,
+    /// See [`Balancer::has_many_light_volumes`].
+    pub has_many_light_volumes: AtomicBool,
 }
 
 /// Aligned, so that two loops never poll the same cache line.

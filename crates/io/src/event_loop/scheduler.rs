@@ -219,6 +219,11 @@ impl Scheduler {
         loads[self.index.0] = LoopLoad::new(&sample.task_loads);
         loads[self.index.0].may_poll = self.poller.policy.is_polling_allowed(now);
         let mut balancer = Balancer::new(loads);
+        let _ = self.loops.has_many_light_volumes.fetch_update(
+            Ordering::Relaxed,
+            Ordering::Relaxed,
+            |old| Some(balancer.has_many_light_volumes(old)).filter(|new| *new != old),
+        );
         self.poller.policy.record_load(now, self.index, &balancer);
         for (id, index) in balancer.plan_moves(self.index, sample.task_loads, sample.allows_packing)
         {

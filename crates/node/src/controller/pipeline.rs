@@ -100,6 +100,10 @@ impl PipelineOutput for ShardMailboxes {
         self.shards.iter_mut().for_each(|(_, batch)| batch.push(ShardInput::AllowPolling));
     }
 
+    fn has_many_light_volumes(&self) -> bool {
+        self.context.has_many_light_volumes()
+    }
+
     fn record_admission(&mut self, now: Instant, received_at: Instant) {
         self.batch_timer.record_admission(now, received_at);
     }

@@ -55,6 +55,11 @@ pub trait PipelineOutput {
     /// The client's rate depends on the latency of its requests.
     fn allow_polling(&mut self) {}
 
+    /// Whether saving CPU time justifies that a write waits for the next one.
+    fn has_many_light_volumes(&self) -> bool {
+        false
+    }
+
     fn record_admission(&mut self, _now: Instant, _received_at: Instant) {}
 
     /// Called at least once when [`Pipeline::is_drained`] has become true.
@@ -390,6 +395,7 @@ impl<C, O: PipelineOutput> Pipeline<C, O> {
         }
         let inflight_count = self.count_inflight_requests();
         self.execute_actions(now, complete_request);
+        self.batcher.set_pairing(self.output.has_many_light_volumes());
         if self.batcher.record_depth(now, self.count_inflight_requests()) {
             self.output.allow_polling();
         }

@@ -4,12 +4,15 @@
 //! so its writes leave at once and its event loops poll. Any other client has its own rate, so its
 //! writes wait for the replies to the previous batch, which saves CPU time. While such a client sends
 //! only writes, they wait in its socket or ring, where they wake no thread. See `journal/wake-ups.md`.
+//! A client that is too slow for such batches gets those of [`WritePairing`] instead.
 
 mod client_queue;
+mod write_pairing;
 
 use std::time::{Duration, Instant};
 
 use self::client_queue::ClientQueue;
+use self::write_pairing::WritePairing;
 
 /// The longest time between two batches.
 const MAX_BATCH_INTERVAL: Duration = Duration::from_micros(400);
@@ -18,6 +21,8 @@ const TARGET_BATCH_BYTES: u64 = 128 << 10;
 /// A batch of this size leaves at once. The default buffer of a Unix socket holds 152 to 224 KiB of writes, so
 /// the client may have been blocked.
 const MAX_BATCH_BYTES: u64 = 148 << 10;
+/// The bytes of a larger write cost more than its messages.
+const MAX_PAIRED_WRITE_BYTES: u64 = 16 << 10;
 /// The rate is evaluated once in this time.
 const RATE_WINDOW_DURATION: Duration = Duration::from_millis(4);
 /// With fewer requests in one interval, a pause of the input costs more system calls than it saves.
@@ -27,6 +32,7 @@ const URGENT_PERIOD: Duration = Duration::from_millis(20);
 
 pub struct WriteBatcher {
     client_queue: ClientQueue,
+    pairing: WritePairing,
     rate_window: RateWindow,
     /// The time in which the client fills a batch at the rate of the previous window, or the maximum.
     interval: Duration,
@@ -47,6 +53,14 @@ struct Batch {
     has_urgent_request: bool,
 }
 
+impl Batch {
+    fn is_single_small_write(&self) -> bool {
+        self.request_count == 1
+            && !self.has_urgent_request
+            && self.size_bytes <= MAX_PAIRED_WRITE_BYTES
+    }
+}
+
 struct RateWindow {
     started_at: Instant,
     request_count: u32,
@@ -63,6 +77,7 @@ impl WriteBatcher {
     pub fn new(now: Instant) -> Self {
         Self {
             client_queue: ClientQueue::new(now),
+            pairing: WritePairing::new(),
             rate_window: RateWindow::new(now),
             interval: MAX_BATCH_INTERVAL,
             has_frequent_requests: false,
@@ -71,6 +86,11 @@ impl WriteBatcher {
             hold_end: now,
             batch: Batch::default(),
         }
+    }
+
+    #[inline]
+    pub fn set_pairing(&mut self, is_enabled: bool) {
+        self.pairing.is_enabled = is_enabled;
     }
 
     /// `write_bytes` is absent unless the request is a write without FUA. Any other request is urgent.
@@ -95,7 +115,8 @@ impl WriteBatcher {
             self.has_frequent_requests =
                 self.interval * window.request_count >= elapsed * MIN_PAUSED_REQUEST_COUNT;
         }
-        self.client_queue.record_depth(now, depth)
+        // Pairs keep a steady depth, which would pass for a full queue.
+        self.client_queue.record_depth(now, depth) && !self.pairing.is_established()
     }
 
     /// Returns whether the queued requests leave now.
@@ -104,10 +125,13 @@ impl WriteBatcher {
         if self.batch.request_count == 0 {
             return true;
         }
-        if self.get_hold_end(now).is_some() {
+        if (self.batch.is_single_small_write() && self.pairing.hold_write(now))
+            || self.get_hold_end(now).is_some()
+        {
             return false;
         }
         let batch = std::mem::take(&mut self.batch);
+        self.pairing.record_batch(now, batch.request_count, batch.has_urgent_request);
         self.was_batch_full = batch.size_bytes >= MAX_BATCH_BYTES;
         if batch.has_urgent_request {
             self.urgent_until = now + URGENT_PERIOD;
@@ -120,7 +144,9 @@ impl WriteBatcher {
 
     #[inline]
     pub fn get_deadline(&self) -> Option<Instant> {
-        (self.batch.request_count > 0).then_some(self.hold_end)
+        let pairing_deadline =
+            self.pairing.get_deadline().filter(|_| self.batch.is_single_small_write());
+        pairing_deadline.or((self.batch.request_count > 0).then_some(self.hold_end))
     }
 
     /// Until this time, or the next reply, the frontend should take no request from the client.

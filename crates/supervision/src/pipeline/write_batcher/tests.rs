@@ -211,3 +211,71 @@ fn input_is_not_paused_after_a_batch_that_may_have_filled_the_socket() {
         assert_eq!(batcher.get_input_pause_end(now).is_some(), is_paused, "{write_count}");
     }
 }
+
+fn create_pairing_simulation(queue_size: usize) -> Simulation {
+    let mut simulation = Simulation::new(queue_size);
+    simulation.batcher.set_pairing(true);
+    simulation
+}
+
+#[test]
+fn writes_of_a_slow_client_leave_in_pairs_only_while_pairing_is_enabled() {
+    let mut simulation = create_pairing_simulation(256);
+    let counts = simulation.run_client(2000, 2 * SECOND);
+    assert!(counts.batch_count <= 2000 && counts.polling_window_count == 0, "{counts:?}");
+    simulation.batcher.set_pairing(false);
+    let counts = simulation.run_client(2000, SECOND);
+    assert!(counts.batch_count >= 1990, "{counts:?}");
+}
+
+#[test]
+fn pairing_delays_under_one_percent_of_the_writes_that_get_no_partner() {
+    let steps_per_wait = write_pairing::MAX_WAIT.div_duration_f32(STEP).round() as u32;
+    for (queue_size, rate) in [(1, 2000), (1, UNLIMITED_RATE), (256, 500)] {
+        let counts = create_pairing_simulation(queue_size).run_client(rate, 4 * SECOND);
+        let delayed_count = counts.waiting_step_count / steps_per_wait;
+        assert!((1..counts.batch_count / 100).contains(&delayed_count), "{rate}: {counts:?}");
+    }
+}
+
+#[test]
+fn pairing_leaves_a_closed_loop_its_polling() {
+    for queue_size in [1, 2, 3, 64] {
+        let mut simulation = create_pairing_simulation(queue_size);
+        simulation.run_client(UNLIMITED_RATE, (MIN_EQUAL_PEAK_COUNT + 1) * WINDOW_DURATION);
+        let counts = simulation.run_client(UNLIMITED_RATE, 10 * WINDOW_DURATION);
+        assert_eq!(counts.polling_window_count, 10, "{queue_size}");
+    }
+}
+
+#[test]
+fn frequent_flushes_suspend_pairing_and_never_wait() {
+    for (flush_interval, is_paired) in [(41, true), (5, false)] {
+        let start = Instant::now();
+        let mut batcher = WriteBatcher::new(start);
+        batcher.set_pairing(true);
+        let mut held_count = 0;
+        for index in 1..=2000 {
+            let is_flush = index % flush_interval == 0;
+            batcher.record_request((!is_flush).then_some(4096));
+            let is_held = !batcher.poll_dispatch(start + index * SECOND / 2000);
+            assert!(!(is_held && is_flush), "{index}");
+            held_count += u32::from(is_held);
+        }
+        assert!(if is_paired { held_count > 950 } else { held_count < 20 }, "{held_count}");
+    }
+}
+
+#[test]
+fn single_write_waits_until_its_deadline_unless_it_is_large() {
+    let start = Instant::now();
+    let mut batcher = WriteBatcher::new(start);
+    batcher.set_pairing(true);
+    batcher.record_request(Some(MAX_PAIRED_WRITE_BYTES));
+    assert!(!batcher.poll_dispatch(start));
+    let deadline = start + write_pairing::MAX_WAIT;
+    assert_eq!(batcher.get_deadline(), Some(deadline));
+    assert!(batcher.poll_dispatch(deadline));
+    batcher.record_request(Some(2 * MAX_PAIRED_WRITE_BYTES));
+    assert!(batcher.poll_dispatch(deadline));
+}
