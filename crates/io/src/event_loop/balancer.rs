@@ -2,7 +2,8 @@
 //!
 //! Tasks share the first loop that has capacity, so a request seldom has to wake a thread. A busy
 //! loop keeps its heaviest task and sheds the others, so a busy volume gets several cores. The tasks of a
-//! light volume move together, and share their loop with other light volumes.
+//! light volume move together, and share their loop with other light volumes. Busy volumes leave that loop, even if
+//! they must then share the others.
 //!
 //! The limits are high, because the same tasks cost less on a fuller loop: it sleeps less, and its batches
 //! are larger. See `journal/task-migration.md` and `journal/wake-ups.md`.
@@ -45,6 +46,8 @@ const MIN_HEAVY_LOAD: Load = 1500;
 const MANY_LIGHT_VOLUMES_LOAD: Load = 1200;
 /// Up to this load, such as that of their pings, other volumes do not make a loop shared.
 const NEGLIGIBLE_LOAD: Load = 40;
+/// Light volumes can reserve one in this many loops.
+const LOOPS_PER_RESERVED_LOOP: usize = 3;
 /// A task moves between two busy loops only if the load beside it falls by this much.
 const MIN_LOAD_REDUCTION: Load = 200;
 
@@ -118,6 +121,8 @@ pub(super) struct Balancer {
     pub loops: Vec<LoopLoad>,
     /// The sum over all loops.
     volume_loads: HashMap<VolumeId, Load>,
+    /// The first loops that have light volumes. No other volume may use them.
+    reserved_indexes: Vec<usize>,
 }
 
 impl Balancer {
@@ -126,7 +131,21 @@ impl Balancer {
         for entry in loops.iter().flat_map(|load| &load.volumes) {
             *volume_loads.entry(entry.volume).or_default() += entry.load;
         }
-        Self { loops, volume_loads }
+        let mut balancer = Self { loops, volume_loads, reserved_indexes: Vec::new() };
+        balancer.reserved_indexes = (0..balancer.loops.len())
+            .filter(|index| balancer.sum_light_loads(*index) > NEGLIGIBLE_LOAD)
+            .take(balancer.loops.len() / LOOPS_PER_RESERVED_LOOP)
+            .collect();
+        balancer
+    }
+
+    fn sum_light_loads(&self, index: usize) -> Load {
+        let light = self.loops[index].volumes.iter().filter(|entry| self.is_light(entry.volume));
+        light.map(|entry| entry.load).sum()
+    }
+
+    fn is_excluded(&self, index: usize, volume: VolumeId) -> bool {
+        !self.is_light(volume) && self.reserved_indexes.contains(&index)
     }
 
     fn is_light(&self, volume: VolumeId) -> bool {
@@ -176,11 +195,13 @@ impl Balancer {
     fn has_capacity(&self, index: usize, added: VolumeLoad) -> bool {
         self.loops[index].total_load + added.load
             <= self.get_limits(index, added.volume).packing_load
+            && !self.is_excluded(index, added.volume)
     }
 
     /// The first loop with capacity for `added`, or else the least loaded one.
     fn select_destination(&self, added: VolumeLoad) -> usize {
-        let mut indexes = 0..self.loops.len();
+        let mut indexes =
+            (0..self.loops.len()).filter(|index| !self.is_excluded(*index, added.volume));
         let least_loaded = indexes.clone().min_by_key(|index| self.loops[*index].total_load);
         let index = indexes.find(|index| self.has_capacity(*index, added)).or(least_loaded);
         index.expect("a pool has at least one loop")
@@ -220,7 +241,9 @@ impl Balancer {
             let source_load = self.loops[source].total_load;
             let limits = self.get_limits(source, group.volume);
             let max_load = if allows_packing { limits.shedding_load } else { limits.peak_load };
-            let destination = if source_load > max_load {
+            let destination = if self.is_excluded(source, group.volume) {
+                Some(self.select_destination(group))
+            } else if source_load > max_load {
                 let index = self.select_destination(group);
                 let remaining_load = source_load.saturating_sub(group.load);
                 let min_load =
@@ -348,6 +371,15 @@ mod tests {
     fn light_volumes_leave_a_busy_one_and_share_a_loop() {
         let mixed = [(1, 300), (1, 300), (2, 10), (3, 10)];
         assert_eq!(list_moves(0, &[&mixed, &[(1, 400)], &[(4, 100)], &[]]), [(2, 2), (3, 2)]);
+    }
+
+    #[test]
+    fn busy_volume_leaves_a_third_of_the_loops_to_light_ones() {
+        let (busy, mixed): (&[_], &[_]) = (&[(1, 600)], &[(1, 450), (2, 100)]);
+        assert_eq!(list_moves(0, &[mixed, busy, busy]), [(0, 1)]);
+        assert_eq!(list_moves(0, &[mixed, busy]), []);
+        let saturated = [(1, 600), (1, 400)];
+        assert_eq!(list_moves(1, &[&[(2, 100)], &saturated, &saturated]), []);
     }
 
     #[test]
