@@ -14,6 +14,9 @@ use crate::lock_mutex;
 const WINDOW_DURATION: Duration = Duration::from_millis(8);
 /// Tasks are packed by their load over a longer window, so that a short pause does not move them.
 const PACKING_WINDOW_DURATION: Duration = Duration::from_millis(100);
+/// On a shared loop, a short window has this fraction of a task's load, and the previous load has the rest. Otherwise
+/// one pause makes a light volume look busy, and scatters the loop's volumes.
+const SMOOTHING_DIVISOR: Load = 3;
 /// A longer turn was probably preempted.
 pub(super) const MAX_COUNTED_TURN: Duration = Duration::from_millis(2);
 
@@ -41,11 +44,16 @@ pub(super) struct LoadSample {
 pub(super) struct LoadMeter {
     window: Window,
     packing_window: Window,
+    previous_loads: HashMap<TaskId, Load>,
 }
 
 impl LoadMeter {
     pub fn new(now: Instant) -> Self {
-        Self { window: Window::new(now), packing_window: Window::new(now) }
+        Self {
+            window: Window::new(now),
+            packing_window: Window::new(now),
+            previous_loads: HashMap::default(),
+        }
     }
 
     pub fn record_turn(&mut self, id: TaskId, volume: VolumeId, duration: Duration) {
@@ -73,9 +81,16 @@ impl LoadMeter {
             window = std::mem::replace(&mut self.packing_window, Window::new(now));
         }
         let to_load = |duration| compute_load(duration, now - window.started_at);
-        let task_loads: Vec<_> = (window.task_durations.iter())
+        let mut task_loads: Vec<_> = (window.task_durations.iter())
             .map(|(&(id, volume), duration)| TaskLoad { id, volume, load: to_load(*duration) })
             .collect();
+        if !allows_packing && LoopLoad::new(&task_loads).is_shared() {
+            for TaskLoad { id, load, .. } in &mut task_loads {
+                let previous_load = self.previous_loads.get(id).unwrap_or(load);
+                *load = (*load + (SMOOTHING_DIVISOR - 1) * previous_load) / SMOOTHING_DIVISOR;
+            }
+        }
+        self.previous_loads = task_loads.iter().map(|task| (task.id, task.load)).collect();
         Some(LoadSample { task_loads, allows_packing })
     }
 }
@@ -93,5 +108,31 @@ impl PublishedLoad {
 
     pub fn set_load(&self, now: Instant, load: LoopLoad) {
         *lock_mutex(&self.0) = Some((now, load));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the load of a task in a window with two long turns, after a window with a load of 125.
+    fn measure_peak(has_neighbour: bool) -> Load {
+        let start = Instant::now();
+        let mut meter = LoadMeter::new(start);
+        let mut measure_window = |index: u32, turns: [Duration; 2]| {
+            turns.into_iter().for_each(|turn| meter.record_turn(TaskId(1), VolumeId(1), turn));
+            if has_neighbour {
+                meter.record_turn(TaskId(2), VolumeId(2), WINDOW_DURATION / 8);
+            }
+            let sample = meter.poll_sample(start + index * WINDOW_DURATION).unwrap();
+            sample.task_loads.iter().find(|task| task.id == TaskId(1)).unwrap().load
+        };
+        measure_window(1, [WINDOW_DURATION / 16; 2]);
+        measure_window(2, [MAX_COUNTED_TURN; 2])
+    }
+
+    #[test]
+    fn peak_counts_in_full_only_on_a_loop_with_one_volume() {
+        assert_eq!([false, true].map(measure_peak), [500, 250]);
     }
 }
