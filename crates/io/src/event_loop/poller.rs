@@ -80,7 +80,7 @@ impl Poller {
     }
 
     fn sleep_until_event(&mut self, inbox: &Mutex<Inbox>, extra_deadline: Option<Instant>) {
-        let may_sleep = self.timers.arm_timer(extra_deadline);
+        let may_sleep = self.timers.arm_timer(extra_deadline, self.policy.get_timer_slack());
         let mut locked_inbox = lock_mutex(inbox);
         locked_inbox.is_sleeping = may_sleep && !locked_inbox.has_work();
         let timeout = (!locked_inbox.is_sleeping).then_some(Duration::ZERO);

@@ -47,6 +47,11 @@ const YIELD_INTERVAL: Duration = Duration::from_micros(200);
 /// A shorter wait probably returned without a sleep.
 const MIN_SLEEP_DURATION: Duration = Duration::from_micros(20);
 
+/// A shared loop with this load has an event about every 100 µs.
+const MIN_CROWDED_LOAD: Load = 300;
+/// Those events also serve its timers, so it needs a timer's interrupt only this long after a deadline.
+const CROWDED_TIMER_SLACK: Duration = Duration::from_micros(300);
+
 pub(super) struct PollingPolicy {
     budget: Arc<PollingBudget>,
     /// The polling that `budget` has not been charged for.
@@ -56,6 +61,8 @@ pub(super) struct PollingPolicy {
     is_contended: bool,
     /// The loop serves several volumes.
     is_shared: bool,
+    /// See [`MIN_CROWDED_LOAD`].
+    is_crowded: bool,
     is_heavy: bool,
     /// The end of the last sleep or yield.
     running_since: Instant,
@@ -75,6 +82,7 @@ impl PollingPolicy {
             contention_meter: ContentionMeter::new(now),
             is_contended: false,
             is_shared: false,
+            is_crowded: false,
             is_heavy: false,
             running_since: now,
             poll_duration: POLL_DURATION,
@@ -90,6 +98,7 @@ impl PollingPolicy {
         self.is_contended =
             balancer.has_light_volumes() && self.contention_meter.detect_contention(now);
         self.is_shared = load.is_shared();
+        self.is_crowded = self.is_shared && load.total_load >= MIN_CROWDED_LOAD;
         self.is_heavy = balancer.get_heavy_load(index) >= MIN_HEAVY_POLL_LOAD;
         self.is_within_budget =
             self.budget.charge_polling(now, std::mem::take(&mut self.uncharged_duration));
@@ -97,6 +106,10 @@ impl PollingPolicy {
             && load.total_load >= MIN_LONG_POLL_LOAD
             && loops.len() >= MIN_LONG_POLL_LOOP_COUNT;
         self.poll_duration = if is_long { LONG_POLL_DURATION } else { POLL_DURATION };
+    }
+
+    pub fn get_timer_slack(&self) -> Duration {
+        if self.is_crowded { CROWDED_TIMER_SLACK } else { Duration::ZERO }
     }
 
     pub fn allow_polling(&mut self, now: Instant) {

@@ -202,7 +202,15 @@ impl Loops {
         let task = Box::new(TaskWithReceiver { task: create_task(&context, &mailbox)?, receiver });
         self.deliver_task(
             index,
-            TaskEntry { task, context, volume, min_load, deadline: None, polling_request_count: 0 },
+            TaskEntry {
+                task,
+                context,
+                volume,
+                min_load,
+                deadline: None,
+                requested_deadline: None,
+                polling_request_count: 0,
+            },
         );
         Ok(mailbox)
     }

@@ -74,8 +74,10 @@ pub(super) struct TaskEntry {
     pub volume: VolumeId,
     /// The balancer takes a lower load of the task for this one.
     pub min_load: Load,
-    /// The task's entry in `timers`. It may be earlier than the task last asked for.
+    /// The task's entry in `timers`. It may be earlier than `requested_deadline`.
     pub deadline: Option<Instant>,
+    /// What the task's latest turn has asked for.
+    pub requested_deadline: Option<Instant>,
     /// That of the task's family, in the task's latest turn.
     pub polling_request_count: u64,
 }
@@ -141,9 +143,9 @@ impl Scheduler {
         if std::mem::replace(&mut entry.polling_request_count, request_count) != request_count {
             self.poller.policy.allow_polling(ended_at);
         }
+        entry.requested_deadline = if let Turn::Wait(deadline) = turn { deadline } else { None };
         match turn {
-            // A busy task postpones its deadline in every turn. Keeping the earlier one costs a
-            // spurious turn, and saves all of those updates.
+            // A busy task postpones its deadline in every turn. Its entry follows only when it expires.
             Turn::Wait(Some(deadline)) if entry.deadline.is_none_or(|old| deadline < old) => {
                 // The age of a deadline that has already passed is not this loop's lag.
                 let deadline = deadline.max(ended_at);
@@ -201,7 +203,12 @@ impl Scheduler {
         while let Some(id) = self.poller.timers.pop_expired(now) {
             let entry = self.tasks.get_mut(&id).expect("a removed task has no deadline");
             self.lag_recorder.record_sample(now - entry.deadline.take().unwrap_or(now));
-            entry.context.get_waker().wake_by_ref();
+            if entry.requested_deadline.is_some_and(|deadline| deadline <= now) {
+                entry.context.get_waker().wake_by_ref();
+            } else {
+                entry.deadline = entry.requested_deadline;
+                self.poller.timers.replace_deadline(id, None, entry.deadline);
+            }
         }
         if self.trim_deadline.take_if(|deadline| *deadline <= now).is_some()
             && buffer_pool::free_unused_buffer()

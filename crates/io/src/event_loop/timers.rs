@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use rustix::time::{
     Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create,
@@ -45,21 +45,23 @@ impl Timers {
         self.has_expired(now).then(|| self.deadlines.pop_first())?.map(|(_, id)| id)
     }
 
-    /// Makes the timerfd readable by the first deadline of any task, and by `extra_deadline`.
-    /// Returns false if the caller must not sleep, because that time has passed.
+    /// Makes the timerfd readable at most `slack` after the first deadline of any task, and after `extra_deadline`.
+    /// Returns false if the caller must not sleep, because that deadline has passed.
     #[must_use]
-    pub fn arm_timer(&mut self, extra_deadline: Option<Instant>) -> bool {
+    pub fn arm_timer(&mut self, extra_deadline: Option<Instant>, slack: Duration) -> bool {
         let first_deadline = self.deadlines.first().map(|(deadline, _)| *deadline);
         let Some(deadline) = first_deadline.into_iter().chain(extra_deadline).min() else {
             return true;
         };
+        let now = Instant::now();
+        if deadline <= now {
+            return false;
+        }
+        let deadline = deadline + slack;
         if self.armed_deadline.is_some_and(|armed| armed <= deadline) {
             return true;
         }
-        let delay = deadline.saturating_duration_since(Instant::now());
-        if delay.is_zero() {
-            return false;
-        }
+        let delay = deadline - now;
         let setting = Itimerspec {
             it_interval: Timespec::default(),
             it_value: delay.try_into().expect("a difference of instants fits a timespec"),
