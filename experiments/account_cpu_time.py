@@ -45,17 +45,24 @@ USER_CAUSES = {
 
 
 def run_perf(arguments: str) -> str:
-    result = subprocess.run(["perf", *arguments.split()], capture_output=True, text=True, check=True)
+    result = subprocess.run(
+        ["perf", *arguments.split()], capture_output=True, text=True, check=True
+    )
     return result.stdout + result.stderr
 
 
 def count_interrupts() -> Counter[str]:
     rows = (line.split() for line in Path("/proc/interrupts").read_text().splitlines())
-    return Counter({row[0][:-1]: sum(int(cell) for cell in row if cell.isdigit()) for row in rows})
+    return Counter(
+        {row[0][:-1]: sum(int(cell) for cell in row if cell.isdigit()) for row in rows}
+    )
 
 
 def format_rates(counts: Counter[str], divisor: float, digit_count: int) -> str:
-    rates = ((name, round(count / divisor, digit_count)) for name, count in counts.most_common())
+    rates = (
+        (name, round(count / divisor, digit_count))
+        for name, count in counts.most_common()
+    )
     return " ".join(f"{name}={rate:g}" for name, rate in rates if rate)
 
 
@@ -84,7 +91,10 @@ def profile_cores(pids: str) -> str:
     with tempfile.NamedTemporaryFile() as file:
         run_perf(f"record -q -a -g -F {SAMPLES_PER_SECOND} -o {file.name} -- sleep 1")
         output = run_perf(f"script -i {file.name} --pid {pids} -F ip,sym")
-    samples = (re.findall(r"^\s*\w+ (.*)$", text, re.MULTILINE) for text in output.split("\n\n"))
+    samples = (
+        re.findall(r"^\s*\w+ (.*)$", text, re.MULTILINE)
+        for text in output.split("\n\n")
+    )
     causes = Counter(find_cause(frames) for frames in samples if frames)
     causes["total"] = causes.total()
     return format_rates(causes, SAMPLES_PER_SECOND, 2)
