@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import re
 import select
 import socket
 import struct
@@ -22,6 +23,7 @@ REQUEST_MAGIC, SIMPLE_REPLY_MAGIC, CHUNK_MAGIC = 0x25609513, 0x67446698, 0x668E3
 CLIENT_FLAGS_FIXED_NEWSTYLE_NO_ZEROES = 3
 OPTION_GO, OPTION_STRUCTURED_REPLY = 7, 8
 REPLY_ACK, REPLY_INFO = 1, 3
+INFO_DESCRIPTION = 2
 COMMANDS = {Kind.READ: 0, Kind.WRITE: 1, Kind.FLUSH: 3, Kind.TRIM: 4, Kind.WRITE_ZEROES: 6}
 COMMAND_DISCONNECT = 2
 CHUNK_FLAG_DONE = 1
@@ -178,7 +180,11 @@ class NbdConnection:
         self._socket.sendall(struct.pack(">I", CLIENT_FLAGS_FIXED_NEWSTYLE_NO_ZEROES))
         if is_structured:
             self._exchange_option(OPTION_STRUCTURED_REPLY, b"")
-        items = self._exchange_option(OPTION_GO, struct.pack(">I", len(name)) + name + bytes(2))
+        info_requests = struct.pack(">HH", 1, INFO_DESCRIPTION)
+        items = self._exchange_option(OPTION_GO, struct.pack(">I", len(name)) + name + info_requests)
+        # `volume map` reconnects only to the same id. Release 0.5.0 shows none.
+        match = re.search(rb" export=(\d+)", b"".join(items))
+        self.export_id = match and int(match[1])
         export_info = next(item for item in items if item.startswith(bytes(2)))
         return struct.unpack(">HQH", export_info)[1]
 

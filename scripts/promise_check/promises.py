@@ -25,6 +25,8 @@ class Promise(enum.Enum):
     MIGRATION = "The second export of a migration serves through the move, and through a source's failure."
     REPAIR_OWNER = "A volume is repaired without its controller node, to which its export then returns."
     EVACUATION = "Once `node evacuate` returns, no old export serves, and each new one has every write."
+    RELEASE = "A release fences the old export, and acknowledges no loss but that of unflushed writes."
+    EXPORT_IDS = "An export keeps its id through every restart, and no id serves again after another."
     PAUSED_REBUILDS = "A rebuild that was paused for a more urgent one resumes, and misses no change."
     MIXED_VERSIONS = "Every promise holds beside nodes of the previous release, in any upgrade order."
     MIN_REPLICAS = "No write is acknowledged with fewer members than `--min-replicas`."

@@ -8,7 +8,7 @@ import random
 import threading
 import time
 
-from .history import MUTATION_KINDS, Kind, Operation
+from .history import Kind, Operation
 from .promises import Violation
 from .sectors import SECTORS_PER_BLOCK, SECTORS_PER_MIB
 
@@ -23,8 +23,6 @@ class Profile:
     hot_share: float = 0.3
     # The mean lifetime of a connection. Most end abruptly, with their requests outstanding.
     connection_lifetime_s: float = math.inf
-    # Whether a mutation may overlap one that is outstanding on an open connection.
-    overlaps_mutations: bool = True
 
 
 class Workload:
@@ -38,8 +36,6 @@ class Workload:
         ]
         self._stop_event = threading.Event()
         self._should_abandon = False
-        self._mutations = []
-        self._mutations_lock = threading.Lock()
 
     def __enter__(self):
         self._start_clients()
@@ -81,26 +77,12 @@ class Workload:
             except Violation as violation:
                 self._volume.protocol_violations.append(violation)
 
-    def _claim_sectors(self, operation):
-        """Returns False for a mutation that overlaps an outstanding one."""
-        if operation.kind not in MUTATION_KINDS:
-            return True
-        start, stop = operation.sectors.start, operation.sectors.stop
-        with self._mutations_lock:
-            self._mutations = [item for item in self._mutations if item.end == math.inf]
-            if any(item.sectors.start < stop and start < item.sectors.stop for item in self._mutations):
-                return False
-            self._mutations.append(operation)
-        return True
-
     def _send_requests(self, connection, generator):
         profile = self._profile
         end_time = time.monotonic() + profile.connection_lifetime_s * generator.uniform(0.1, 1.9)
         while connection.is_open and not self._stop_event.is_set() and time.monotonic() < end_time:
             while len(connection.pending) < profile.queue_depth // profile.connection_count:
                 operation = generate_operation(generator, profile, connection.sector_count)
-                if not profile.overlaps_mutations and not self._claim_sectors(operation):
-                    operation = Operation(Kind.READ, operation.sectors)
                 connection.submit_operation(operation)
             connection.transfer_bytes()
         if not (self._should_abandon if self._stop_event.is_set() else generator.random() < 0.8):

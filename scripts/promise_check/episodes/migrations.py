@@ -4,7 +4,7 @@ import itertools
 import time
 
 from ..episode import Context, register_episode
-from ..history import Kind, Operation, Outcome
+from ..history import MUTATION_KINDS, Kind, Operation, Outcome
 from ..promises import Promise, require_condition
 from ..sectors import get_block_sectors
 from ..volume import RecordedVolume
@@ -54,18 +54,14 @@ def migrate_busy_volume(context: Context) -> None:
 
 @register_episode(Promise.MIGRATION, Promise.FENCED_WRITES, weight=4)
 def fail_source_of_migration(context: Context) -> None:
-    """Holds forwarding links, and kills, restarts, pauses or cuts off the source before the move.
-
-    A write that is sent again may replace a concurrent one, so only abandoned writes are overlapped.
-    """
+    """Holds forwarding links, and kills, restarts, pauses or cuts off the source before the move."""
     volume, generator = start_volume(context), context.generator
     cluster = context.cluster
     for source, destination in list_moves(context, 4):
         uri = volume.start_migration(destination)
         with volume.wait_for_connection(volume.uris[0]):
             volume.uris = [uri]
-            profile = {"queue_depth": 32, "connection_lifetime_s": 0.3, "overlaps_mutations": False}
-            with volume.start_workload(**profile):
+            with volume.start_workload(queue_depth=32, connection_lifetime_s=0.3, hot_share=0.6):
                 volume.wait_for_requests()
                 for _ in range(generator.randint(0, 3)):
                     cluster.network.hold_one_connection(source, generator)
@@ -78,9 +74,7 @@ def fail_source_of_migration(context: Context) -> None:
                 elif fault == "partition":
                     cluster.network.partition_nodes([source], cluster.nodes)
                 else:
-                    context.enter_context(
-                        cluster.start_handover(generator.choice(cluster.controllers))
-                    )
+                    context.enter_context(cluster.start_handover(generator.choice(cluster.controllers)))
                 if fault in ("restart", "handover"):
                     cluster.start_nodes()
                     time.sleep(generator.uniform(0, 1))
@@ -91,6 +85,39 @@ def fail_source_of_migration(context: Context) -> None:
                 volume.wait_for_requests()
         volume.read_image(Promise.MIGRATION)
         volume.wait_until_healthy()
+
+
+@register_episode(Promise.MIGRATION, Promise.FENCED_WRITES, weight=3)
+def overwrite_repeated_writes(context: Context) -> None:
+    """Writes the same blocks on both exports, while replies on the forwarding links are held and then lost."""
+    volume, generator = start_volume(context), context.generator
+    cluster = context.cluster
+    for source, destination in list_moves(context, 2):
+        volume.uris.append(volume.start_migration(destination))
+        profile = {
+            "connection_count": 8,
+            "queue_depth": 32,
+            "connection_lifetime_s": 1,
+            "hot_share": 0.9,
+        }
+        # A write that the source's client may have replaced fails instead of running again.
+        with volume.permit_outcomes(Outcome.EIO, kinds=MUTATION_KINDS):
+            # The first connection keeps the volume from moving by itself, until the source is killed.
+            with volume.wait_for_connection(volume.uris[0]), volume.start_workload(**profile):
+                for is_last in (False, False, False, True):
+                    volume.wait_for_requests(500)
+                    cluster.network.partition_nodes([source], [destination], is_one_way=True)
+                    time.sleep(generator.uniform(0.1, 0.6))
+                    killed_nodes = context.draw_subset(["manager-1"] + [source] * is_last)
+                    with volume.permit_disconnects(*killed_nodes):
+                        cluster.kill_nodes(*killed_nodes)
+                        cluster.network.reset_connections(source)
+                        cluster.end_faults()
+                    context.count_mechanism("lost replies of forwarded writes")
+                volume.wait_for_requests(500)
+        del volume.uris[0]
+        commit_migration(context, volume, destination)
+        volume.read_image(Promise.MIGRATION)
 
 
 @register_episode(Promise.MIGRATION, Promise.FENCED_WRITES, weight=2)
