@@ -151,10 +151,15 @@ def follow_export_ids(context: Context) -> None:
     export_ids = [attach_export(context, volume, OLD_NODE)]
     old_metadata = [None, cluster.back_up_metadata(), copy_metadata(cluster)]
     for _ in range(5):
-        action = generator.choice(("detach", "release", "force"))
+        action, node = (
+            generator.choice(("detach", "release", "force")),
+            generator.choice(cluster.controllers),
+        )
         if action != "force":
             send_request(context, volume, action)
-        node = generator.choice(cluster.controllers)
+        elif node == volume.get_status()["controller"]:
+            # A forced attach that changes nothing keeps the export.
+            (node,) = set(cluster.controllers) - {node}
         export_ids.append(attach_export(context, volume, node, force=action == "force"))
         require_condition(len(set(export_ids)) == len(export_ids), Promise.EXPORT_IDS, str(export_ids))
         require_only_export(volume, export_ids[-1])

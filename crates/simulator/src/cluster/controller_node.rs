@@ -40,7 +40,7 @@ pub(super) struct ControllerProcess {
 impl ControllerProcess {
     pub fn start(context: &mut Context, node: NodeId) -> Self {
         let address = SocketAddr::from((Ipv4Addr::LOCALHOST, 1));
-        let lock_id = context.boot_ids.entry(node).or_default().0 as u64;
+        let lock_id = context.get_boot_id(node).0 as u64;
         Self {
             tasks: BTreeMap::new(),
             node,

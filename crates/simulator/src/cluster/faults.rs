@@ -177,7 +177,7 @@ impl Cluster {
     /// Keeps a random subset of the unsynced sectors, and closes no connection.
     pub fn cut_power(&mut self, node: NodeId) -> CheckResult {
         self.end_process(node, HostState::PoweredOff)?;
-        self.context.boot_ids.entry(node).or_default().0 += 1;
+        *self.context.boot_counts.entry(node).or_default() += 1;
         self.context.checkers.own_writes.record_power_loss(node);
         if let Some(replica) = self.replicas.get_mut(&node) {
             // A disk that is out of the host loses its witnesses too.

@@ -113,7 +113,7 @@ struct Context {
     /// What each controller node keeps on its disk.
     controller_markers: BTreeMap<NodeId, VolumeMarkers>,
     synced_epochs: BTreeMap<(NodeId, VolumeId), Epoch>,
-    boot_ids: BTreeMap<NodeId, BootId>,
+    boot_counts: BTreeMap<NodeId, u64>,
     commit_faults: CommitFaults,
     completions: Vec<Completion>,
     /// See [`Cluster::submit_recorded_operation`].
@@ -124,6 +124,13 @@ struct Context {
 }
 
 impl Context {
+    /// No two controller hosts, and no two boots of one, share it.
+    fn get_boot_id(&self, node: NodeId) -> BootId {
+        let NodeId::Controller(index) = node else { panic!("{node} is no controller node") };
+        let boot_count = self.boot_counts.get(&node).copied().unwrap_or_default();
+        BootId((index as u128) << 64 | u128::from(boot_count))
+    }
+
     /// Answers network traffic for a connection that no process has open.
     fn refuse_connection(&mut self, Turn { route, messages }: &Turn) {
         let is_closed = messages.iter().any(|message| matches!(message, Message::ConnectionClosed));
@@ -185,7 +192,7 @@ impl Cluster {
             listeners: replicas.values().map(|replica| (replica.address, replica.node)).collect(),
             controller_markers: BTreeMap::new(),
             synced_epochs: BTreeMap::new(),
-            boot_ids: BTreeMap::new(),
+            boot_counts: BTreeMap::new(),
             commit_faults: CommitFaults::default(),
             completions: Vec::new(),
             recorded_results: BTreeMap::new(),

@@ -92,7 +92,7 @@ impl VolumeTask {
 
         let synced_epoch = context.synced_epochs.get(&(node, spec.id)).copied();
         let host = HostEvidence {
-            boot_id: Some(*context.boot_ids.entry(node).or_default()),
+            boot_id: Some(context.get_boot_id(node)),
             synced_epoch,
             predecessor_epoch: synced_epoch.filter(|_| is_inherited),
         };

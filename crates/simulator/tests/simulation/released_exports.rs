@@ -43,6 +43,13 @@ fn salvage_volume(simulation: &mut Simulation) -> CheckResult {
     simulation.execute_command(AdminRequest::Volume(VOLUME, VolumeAction::Salvage))
 }
 
+fn count_release_events(simulation: &mut Simulation) -> usize {
+    let events =
+        simulation.cluster.call_manager(|manager, _| manager.list_events(&Default::default()));
+    let events = events.unwrap().into_iter();
+    events.filter(|event| event.message.contains("an orchestrator has released")).count()
+}
+
 fn assert_needs_operator(simulation: &mut Simulation) -> CheckResult {
     let attach = AdminRequest::for_attach(VOLUME, None);
     for _ in 0..2 {
@@ -69,15 +76,25 @@ fn release_of_a_dead_node_acknowledges_unflushed_writes_once_a_takeover_has_fenc
     assert_eq!(simulation.cluster.count_events(VolumeEventKind::DataLost), 0);
     simulation.start_nodes(&REPLICAS);
     simulation.run_for(10 * SECOND)?;
-    assert!(simulation.cluster.get_membership(VOLUME).has_only_unflushed_loss);
-    let events =
-        simulation.cluster.call_manager(|manager, _| manager.list_events(&Default::default()));
-    assert!(
-        events.unwrap().iter().any(|event| event.message.contains("an orchestrator has released"))
-    );
+    assert_eq!(count_release_events(&mut simulation), 1);
     simulation.execute_command(attach)?;
     assert!(simulation.read_block(0)? == flushed);
     simulation.check_recovery()
+}
+
+#[test]
+fn release_leaves_an_event_for_a_loss_that_is_found_after_the_next_attach() -> CheckResult {
+    let (mut simulation, flushed) = start_possible_loss()?;
+    simulation.cluster.start_node(CONTROLLER);
+    simulation.run_for(2 * SECOND)?;
+    simulation.execute_command(build_release(CONTROLLER))?;
+    simulation.start_admin_request(AdminRequest::for_attach(VOLUME, Some(CONTROLLER)));
+    simulation.run_for(2 * SECOND)?;
+    simulation.start_nodes(&REPLICAS);
+    simulation.run_for(10 * SECOND)?;
+    assert_eq!(count_release_events(&mut simulation), 1);
+    assert!(simulation.read_block(0)? == flushed);
+    Ok(())
 }
 
 #[test]

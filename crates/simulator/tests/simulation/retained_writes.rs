@@ -252,8 +252,13 @@ fn export_survives_a_power_loss_after_a_clean_stop_or_with_one_proven_member() -
 
 #[test]
 fn forced_attach_before_the_takeover_fails_if_writes_may_be_lost() -> CheckResult {
-    for has_lost_power in [true, false] {
-        let mut simulation = start_used_volume(ClusterConfig::default())?;
+    // The client of a Unix socket cannot follow its export to another host.
+    for (transport, has_lost_power, must_fail) in [
+        (Transport::Tcp, true, true),
+        (Transport::Tcp, false, false),
+        (Transport::UnixSocket, true, false),
+    ] {
+        let mut simulation = start_used_volume(ClusterConfig { transport, ..Default::default() })?;
         let expected = write_durable_block(&mut simulation)?;
         simulation.execute_request(build_write(1))?.unwrap();
         simulation.cluster.kill_node(CONTROLLER)?;
@@ -263,8 +268,8 @@ fn forced_attach_before_the_takeover_fails_if_writes_may_be_lost() -> CheckResul
         }
         let attach = AdminRequest::for_attach(VOLUME, Some(OTHER_CONTROLLER));
         let result = simulation.execute_admin_request(attach)?;
-        assert_eq!(result.is_err(), has_lost_power, "{result:?}");
-        if has_lost_power {
+        assert_eq!(result.is_err(), must_fail, "{result:?}");
+        if must_fail {
             replace_revoked_export(&mut simulation)?;
         }
         assert!(simulation.read_block(0)? == expected);

@@ -7,7 +7,7 @@ use pipevol_protocol::{CommitOutcome, CommitRequest, DiskId, Membership, VolumeI
 
 use super::enforcement::confirm_fenced_exports;
 use super::migration::move_volume_if_due;
-use super::release::forget_fenced_client;
+use super::release::{forget_fenced_client, report_released_loss};
 use super::snapshots::complete_intents;
 use super::{notify_controller, update_volume};
 use crate::rules::cluster::Cluster;
@@ -95,12 +95,16 @@ fn swap_membership(cluster: &mut Cluster, now: Instant, id: VolumeId, membership
     let previous = &volume.record.membership;
     let has_same_members = previous.healthy_set == membership.healthy_set;
     let served_epoch = previous.get_served_stamp().epoch;
+    let unproven_writer = previous.writer.filter(|_| previous.may_lack_writes);
     if (previous.epoch, previous.owner) != (membership.epoch, membership.owner) {
         volume.record.takeover_revision = membership.revision;
     }
     cluster.volumes.store_membership(&cluster.term, &mut cluster.write_queue, id, membership);
     if cluster.volumes[&id].record.membership.get_served_stamp().epoch > served_epoch {
         confirm_fenced_exports(cluster, id);
+        if let Some(writer) = unproven_writer {
+            report_released_loss(cluster, now, id, writer.export);
+        }
         forget_fenced_client(cluster, now, id);
     }
     complete_intents(cluster, now, id, served_epoch);

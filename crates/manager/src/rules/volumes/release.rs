@@ -52,22 +52,41 @@ pub(super) fn forget_fenced_client(cluster: &mut Cluster, now: Instant, id: Volu
     if !(has_writer || has_loss) || !is_fenced || needs_operator {
         return;
     }
-    if has_loss || membership.may_lack_writes {
-        let message = format!(
-            "an orchestrator has released volume {} and its export is fenced, so the next client may \
-             start; unflushed writes of the previous one may be lost, as after a power loss",
-            record.name
-        );
-        cluster.record_event(
-            now,
-            EventKind::Volume(VolumeEventKind::DataLost),
-            Some(id),
-            None,
-            message,
-        );
+    if has_loss {
+        record_loss_event(cluster, now, id);
     }
     update_volume(cluster, id, |record| {
         record.removed_export = Some(ExportId(record.allocate_id()))
     });
     notify_controller(cluster, id);
+}
+
+/// Call this when a takeover has served despite a possible loss of the writes of export `writer`. It has failed no
+/// export if that one was released first, or if its client was local to another host.
+pub(super) fn report_released_loss(
+    cluster: &mut Cluster,
+    now: Instant,
+    id: VolumeId,
+    writer: ExportId,
+) {
+    let record = &cluster.volumes[&id].record;
+    let replaced_export = record.find_export(View::Head).and_then(|export| export.replaced_export);
+    if (record.is_released || replaced_export > Some(writer)) && !record.has_failed_export() {
+        record_loss_event(cluster, now, id);
+    }
+}
+
+fn record_loss_event(cluster: &mut Cluster, now: Instant, id: VolumeId) {
+    let message = format!(
+        "an orchestrator has released volume {} and its export is fenced, so the next client may \
+         start; unflushed writes of the previous one may be lost, as after a power loss",
+        cluster.volumes[&id].record.name
+    );
+    cluster.record_event(
+        now,
+        EventKind::Volume(VolumeEventKind::DataLost),
+        Some(id),
+        None,
+        message,
+    );
 }
