@@ -198,7 +198,7 @@ pub(super) struct RecoveryRecord {
     pub volume: VolumeId,
     /// The volume's record is from a backup, so only an operator ends the mode.
     pub is_restored: bool,
-    /// The newest commit that a node has reported and the volume's record lacks.
+    /// The newest commit that a node has reported, and that the volume's record and `adopted_membership` lack.
     pub newest_stamp: RecordStamp,
     /// What the serving controller has committed since the mode began.
     pub adopted_membership: Option<Membership>,

@@ -155,9 +155,13 @@ fn new_leader_remembers_the_newer_record_of_an_unused_disk_whose_node_is_down() 
     let (_witnesses, cluster) = start_cluster();
     restore_with_old_copy(&cluster);
     assert_recovered_disk(&cluster, Some("replica-1"));
+    let uri = cluster.attach_volume("db").uri;
     cluster.start_stopped_nodes();
     let get_plan = || cluster.run_command("metadata recover --dry-run");
     wait_until(get_plan, |plan| plan.contains("the writes of another history"));
+    // The only member's watermark is committed within a second, with a higher stamp than the unused disk has.
+    write_pattern(&uri, MIB..2 * MIB, Pattern(3));
+    std::thread::sleep(std::time::Duration::from_secs(3));
     ["replica-2", "manager-1"].into_iter().for_each(|node| cluster.kill_node(node).unwrap());
     cluster.start_nodes(&["manager-1"]).unwrap();
     assert_contains(get_plan(), "the writes of another history");

@@ -143,10 +143,14 @@ impl<'a> Assessment<'a> {
         is_from_first_release(&self.membership)
     }
 
-    /// The newest commit that the record lacks, also on an unused disk.
+    /// The newest commit that the metadata lacks, also on an unused disk. An adopted commit is stored, and
+    /// must not displace the stamp of another history.
     pub fn get_newest_stamp(&self) -> RecordStamp {
+        let adopted = self.stored.and_then(|stored| stored.adopted_membership.as_ref());
         let is_unrecorded = |stamp: &RecordStamp| {
-            self.record.is_none_or(|record| !record.membership.supersedes(*stamp))
+            let mut memberships =
+                self.record.map(|record| &record.membership).into_iter().chain(adopted);
+            memberships.all(|membership| !membership.supersedes(*stamp))
         };
         let proven_duplicates = self.iter_newer_duplicates().filter_map(Claim::get_membership);
         let stamps = self.iter_stamps().chain(proven_duplicates.map(Membership::get_stamp));
