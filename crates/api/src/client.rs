@@ -2,6 +2,7 @@
 
 mod backups;
 mod images;
+mod projects;
 mod schedules;
 
 use std::path::Path;
@@ -33,8 +34,16 @@ impl Client {
     pub fn new(config: &ClientConfig) -> Result<Self, ApiError> {
         let pem = config.tls_credential.as_ref().map(Secret::expose);
         let credential = pem.map(TlsCredential::from_pem).transpose()?;
-        let transport =
-            Transport::new(&config.managers, Some(config.token.clone()), credential.as_ref())?;
+        let (managers, token) = (&config.managers, Some(config.token.clone()));
+        // A certificate is not sent with a project's token, which needs none.
+        let transport = match config.token.find_ca_fingerprint() {
+            Some(fingerprint) => Transport::with_tls_config(
+                managers,
+                token,
+                crate::tls::build_joining_config(fingerprint),
+            )?,
+            None => Transport::new(managers, token, credential.as_ref())?,
+        };
         Ok(Self { transport, completion_timeout: DEFAULT_COMPLETION_TIMEOUT })
     }
 
@@ -448,7 +457,7 @@ impl Client {
 }
 
 fn format_volume_path(volume: &str, suffix: &str) -> Result<String, ApiError> {
-    validate_name("volume", volume)?;
+    validate_full_name("volume", volume)?;
     Ok(format!("volumes/{volume}{suffix}"))
 }
 

@@ -25,6 +25,8 @@ pub struct Page<T> {
 #[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct PageQuery {
+    /// Lists only what belongs to this project.
+    pub project: Option<String>,
     /// Lists the items whose name sorts after this one.
     pub after: Option<String>,
     pub limit: Option<usize>,
@@ -343,6 +345,8 @@ pub struct Event {
 #[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct EventQuery {
+    /// Lists only what belongs to this project.
+    pub project: Option<String>,
     /// Selects the oldest events above this id. The default selects the newest events.
     pub after: Option<u64>,
     /// At most [`MAX_PAGE_LENGTH`], which is the default.

@@ -10,10 +10,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     ApiError, CertificateAuthority, ErrorCode, JoinScope, JoinToken, NodeRole, PluginCredential,
-    Subject,
+    Subject, TokenClaims, TokenInfo,
 };
 
 const MIN_SECRET_LENGTH: usize = 16;
+const TOKEN_CLAIMS_PREFIX: &str = "pvt:";
 const PLUGIN_CLAIMS_PREFIX: &str = "plugin:";
 const JOIN_CLAIMS_PREFIX: &str = "join:";
 
@@ -34,6 +35,11 @@ impl Secret {
 
     pub fn expose(&self) -> &str {
         &self.0
+    }
+
+    /// A token from `token create` names the cluster's CA, so that its holder needs no certificate.
+    pub(crate) fn find_ca_fingerprint(&self) -> Option<&str> {
+        Some(self.0.strip_prefix(TOKEN_CLAIMS_PREFIX)?.split_once(':')?.0)
     }
 
     /// The controller node of a plugin's token. Does not verify the token.
@@ -69,6 +75,7 @@ impl fmt::Debug for Secret {
 pub enum Principal {
     Admin,
     ReadOnly,
+    Token(TokenClaims),
     Node(NodeIdentity),
     NodePlugin(NodeIdentity),
     JoiningNode(JoinScope),
@@ -137,6 +144,16 @@ impl ManagerCredentials {
         Secret(format!("{claims}:{}", self.sign_claims(&claims).0))
     }
 
+    pub fn issue_token(
+        &self,
+        TokenInfo { name, project, created_at_ms, .. }: &TokenInfo,
+    ) -> Result<Secret, ApiError> {
+        let (fingerprint, project) =
+            (self.authority.compute_fingerprint()?, project.as_deref().unwrap_or_default());
+        let claims = format!("{TOKEN_CLAIMS_PREFIX}{fingerprint}:{name}:{project}:{created_at_ms}");
+        Ok(Secret(format!("{claims}:{}", self.sign_claims(&claims).0)))
+    }
+
     pub fn issue_plugin_credential(
         &self,
         node: NodeIdentity,
@@ -172,6 +189,15 @@ impl ManagerCredentials {
         let (claims, signature) = token.rsplit_once(':')?;
         if !self.sign_claims(claims).matches(signature) {
             return None;
+        }
+        if let Some(fields) = claims.strip_prefix(TOKEN_CLAIMS_PREFIX) {
+            let [_, name, project, time] = Vec::from_iter(fields.split(':')).try_into().ok()?;
+            let project = Some(project.to_owned()).filter(|project| !project.is_empty());
+            return Some(Principal::Token(TokenClaims {
+                name: name.into(),
+                project,
+                created_at_ms: time.parse().ok()?,
+            }));
         }
         if let Some(identity) = claims.strip_prefix(PLUGIN_CLAIMS_PREFIX) {
             return NodeIdentity::parse(identity).map(Principal::NodePlugin);

@@ -17,6 +17,8 @@ pub enum ErrorCode {
     FailedPrecondition,
     /// No node satisfies the placement constraints.
     PlacementRefused,
+    /// The request would take a project above its quota.
+    QuotaExceeded,
     /// The node must register with this manager first.
     NotRegistered,
     /// The request is not complete. Repeat it with the same request id to keep waiting.

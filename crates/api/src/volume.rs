@@ -27,7 +27,11 @@ pub enum FailureDomain {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct CreateVolumeRequest {
+    /// `NAME` or `PROJECT:NAME`.
     pub name: String,
+    /// The volume's project. An administrator who gives it here can omit the prefix in later requests.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub project: Option<String>,
     /// Rounded up to a multiple of 4 KiB. With `image` or `snapshot`, the default is the size of that source.
     #[serde(default)]
     pub size_bytes: u64,
@@ -257,6 +261,8 @@ pub struct SnapshotInfo {
 #[derive(Clone, Debug, Default, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct SnapshotQuery {
+    /// Lists only what belongs to this project.
+    pub project: Option<String>,
     pub volume: Option<String>,
     pub name: Option<String>,
     /// Lists the snapshots after this `VOLUME@SNAPSHOT`.

@@ -17,7 +17,7 @@ pub fn convert_api_error(error: ApiError) -> Status {
         ErrorCode::NotFound => Code::NotFound,
         ErrorCode::AlreadyExists => Code::AlreadyExists,
         ErrorCode::FailedPrecondition => Code::FailedPrecondition,
-        ErrorCode::PlacementRefused => Code::ResourceExhausted,
+        ErrorCode::PlacementRefused | ErrorCode::QuotaExceeded => Code::ResourceExhausted,
         // An orchestrator takes these two to mean that the call may still take effect.
         ErrorCode::Pending => Code::Aborted,
         ErrorCode::Unavailable => Code::Unavailable,

@@ -35,6 +35,6 @@ impl Client {
 }
 
 fn format_image_path(image: &str) -> Result<String, ApiError> {
-    validate_name("image", image)?;
+    validate_full_name("image", image)?;
     Ok(format!("images/{image}"))
 }

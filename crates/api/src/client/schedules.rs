@@ -28,6 +28,6 @@ impl Client {
 }
 
 fn format_schedule_path(schedule: &str, suffix: &str) -> Result<String, ApiError> {
-    validate_name("schedule", schedule)?;
+    validate_full_name("schedule", schedule)?;
     Ok(format!("schedules/{schedule}{suffix}"))
 }

@@ -6,7 +6,7 @@ use pipevol_api::{
 use pipevol_protocol::ClusterId;
 use tonic::{Code, Status};
 
-use super::names::{compute_digest, derive_clone_snapshot_name, derive_name, is_valid_name};
+use super::names::{compute_digest, derive_clone_snapshot_name, derive_name, is_valid_id};
 use super::parameters::{VolumeParameters, iter_driver_parameters};
 use super::snapshots::{delete_snapshot_if_present, find_snapshot};
 use super::volumes::{build_volume, find_volume, require_volume};
@@ -40,7 +40,7 @@ pub async fn create_volume(
         let message = format!("no requisite topology has {TOPOLOGY_KEY}={cluster_id}");
         return Err(Status::resource_exhausted(message));
     }
-    creation.name = derive_name(&request.name);
+    creation.name += &derive_name(&request.name);
     creation.labels.insert(REQUEST_LABEL.into(), compute_request_digest(&request, source));
     let clone_snapshot = derive_clone_snapshot_name(&creation.name);
     let volume = match find_volume(&client, &creation.name).await? {
@@ -172,7 +172,7 @@ async fn get_source_size(
                 || Status::not_found(format!("snapshot {:?} does not exist", snapshot.id));
             find_snapshot(client, &snapshot.id).await?.ok_or_else(create_error)?.snapshot.size_bytes
         }
-        (None, Some(image)) if is_valid_name(image) => {
+        (None, Some(image)) if is_valid_id(image) => {
             client.get_image(image).await.map_err(convert_api_error)?.size_bytes
         }
         (None, Some(image)) => {

@@ -1,6 +1,6 @@
 //! Converts between an orchestrator's names, ids and page tokens and those of the cluster.
 
-use pipevol_api::{GroupMember, validate_name};
+use pipevol_api::{GroupMember, validate_full_name, validate_name};
 use ring::digest::{SHA256, digest};
 use tonic::Status;
 
@@ -12,6 +12,11 @@ const PAGE_TOKEN_PREFIX: &str = ">";
 
 pub fn is_valid_name(name: &str) -> bool {
     validate_name("volume", name).is_ok()
+}
+
+/// The id of a volume is its full name, which may start with a project.
+pub fn is_valid_id(id: &str) -> bool {
+    validate_full_name("volume", id).is_ok()
 }
 
 /// 128 bits, in hexadecimal.
@@ -42,7 +47,7 @@ pub fn is_clone_snapshot(name: &str) -> bool {
 /// Returns `None` if no snapshot can have that id.
 pub fn parse_snapshot_id(id: &str) -> Option<GroupMember> {
     let (volume, snapshot) =
-        id.split_once('@').filter(|names| is_valid_name(names.0) && is_valid_name(names.1))?;
+        id.split_once('@').filter(|names| is_valid_id(names.0) && is_valid_name(names.1))?;
     Some(GroupMember { volume: volume.into(), snapshot: snapshot.into() })
 }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::error::Error;
 
 use pipevol_api::units::{parse_duration, parse_size};
-use pipevol_api::{CreateVolumeRequest, UpdateVolumeRequest};
+use pipevol_api::{CreateVolumeRequest, UpdateVolumeRequest, format_full_name};
 use tonic::Status;
 
 use crate::errors::CallResult;
@@ -15,7 +15,7 @@ const LABEL_PREFIX: &str = "label.";
 
 #[derive(Default)]
 pub struct VolumeParameters {
-    /// Without a name, a size and a snapshot.
+    /// Without a size and a snapshot. Its name is only the project's prefix.
     pub creation: CreateVolumeRequest,
     pub limits: UpdateVolumeRequest,
 }
@@ -42,6 +42,7 @@ impl VolumeParameters {
     fn set_parameter(&mut self, key: &str, value: &str) -> Result<(), Box<dyn Error>> {
         let Self { creation, limits } = self;
         match key {
+            "project" => creation.name = format_full_name(value, ""),
             "replicas" => creation.replica_count = Some(value.parse()?),
             "min-replicas" => creation.min_replica_count = Some(value.parse()?),
             "shards" => creation.shard_count = Some(value.parse()?),
@@ -57,7 +58,7 @@ impl VolumeParameters {
             "max-inflight" => limits.max_inflight = Some(value.parse()?),
             _ => {
                 let label = key.strip_prefix(LABEL_PREFIX).ok_or(
-                    "expected replicas, min-replicas, shards, io-timeout, failure-domain, image, max-iops, \
+                    "expected project, replicas, min-replicas, shards, io-timeout, failure-domain, image, max-iops, \
                      max-bandwidth, max-inflight or label.KEY",
                 )?;
                 creation.labels.insert(label.into(), value.into());

@@ -113,7 +113,7 @@ pub async fn list_snapshots(
     let (after, limit) = parse_page_request(&request.starting_token, request.max_entries)?;
     let volume = Some(request.source_volume_id.clone()).filter(|volume| !volume.is_empty());
     let (mut snapshots, next_after) = if request.snapshot_id.is_empty() {
-        let query = SnapshotQuery { volume: volume.clone(), name: None, after, limit };
+        let query = SnapshotQuery { volume: volume.clone(), after, limit, ..Default::default() };
         let page = client.get_snapshot_page(&query).await.map_err(convert_api_error)?;
         (page.items, page.next_after)
     } else {

@@ -7,7 +7,9 @@ use pipevol_api::{
 use pipevol_protocol::{ClusterId, VolumeState};
 use tonic::{Code, Status};
 
-use super::names::{format_page_token, is_clone_snapshot, is_valid_name, parse_page_request};
+use super::names::{
+    format_page_token, is_clone_snapshot, is_valid_id, is_valid_name, parse_page_request,
+};
 use super::parameters::VolumeParameters;
 use super::snapshots::list_matching_snapshots;
 use crate::build_topology;
@@ -19,7 +21,7 @@ const LOCAL_URI_PREFIX: &str = "nbd+unix:";
 
 /// Returns `None` only if the volume is known not to exist.
 pub async fn find_volume(client: &Client, name: &str) -> CallResult<Option<VolumeInfo>> {
-    if !is_valid_name(name) {
+    if !is_valid_id(name) {
         return Ok(None);
     }
     match client.get_volume(name).await {
@@ -30,7 +32,10 @@ pub async fn find_volume(client: &Client, name: &str) -> CallResult<Option<Volum
                 _ => Err(Status::unavailable(error.message)),
             }
         }
-        result => result.map(Some).map_err(convert_api_error),
+        // The manager also accepts an alias of another project's volume, which is no id.
+        result => result
+            .map(|volume| Some(volume).filter(|volume| volume.name == name))
+            .map_err(convert_api_error),
     }
 }
 
@@ -67,8 +72,10 @@ pub async fn describe_volume(client: &Client, request: &VolumeRequest) -> CallRe
 
 pub async fn list_volumes(client: &Client, request: &ListRequest) -> CallResult<VolumeList> {
     let (after, limit) = parse_page_request(&request.starting_token, request.max_entries)?;
-    let page =
-        client.get_volume_page(&PageQuery { after, limit }).await.map_err(convert_api_error)?;
+    let page = client
+        .get_volume_page(&PageQuery { after, limit, project: None })
+        .await
+        .map_err(convert_api_error)?;
     let cluster_id = client.get_status().await.map_err(convert_api_error)?.cluster_id;
     let entries = page.items.iter().map(|volume| build_entry(volume, cluster_id)).collect();
     Ok(VolumeList { entries, next_token: format_page_token(page.next_after) })

@@ -10,6 +10,7 @@ use super::feature_gate::FeatureGate;
 use super::images::Images;
 use super::nodes::{Disks, Node, Nodes};
 use super::placement::Placement;
+use super::projects::Projects;
 use super::recovery::Recovery;
 use super::repair::Repair;
 use super::slowness::Slowness;
@@ -35,6 +36,7 @@ pub struct Cluster {
     pub images: Images,
     pub tombstones: Tombstones,
     pub recovery: Recovery,
+    pub projects: Projects,
     pub feature_gate: FeatureGate,
 }
 
@@ -54,6 +56,7 @@ impl Cluster {
             images: Images::default(),
             tombstones: Tombstones::default(),
             recovery: Recovery::default(),
+            projects: Projects::default(),
             feature_gate: FeatureGate::default(),
         }
     }

@@ -18,6 +18,7 @@ use super::command_results;
 use super::images::{self, ImageAction};
 use super::manager::Manager;
 use super::nodes::{self};
+use super::projects::{self, ProjectAction, TokenAction};
 use super::recovery::{self};
 use super::volumes::{self};
 
@@ -63,6 +64,14 @@ pub enum Operation {
         node: String,
         path: PathBuf,
         action: DiskAction,
+    },
+    Project {
+        project: String,
+        action: ProjectAction,
+    },
+    Token {
+        token: String,
+        action: TokenAction,
     },
     RecoverMetadata(RecoverRequest),
 }
@@ -144,6 +153,8 @@ pub enum Outcome {
     Image(ImageInfo),
     Drain(DrainProgress),
     Recovery(RecoveryPlan),
+    Project(pipevol_api::ProjectInfo),
+    Token(pipevol_api::TokenInfo),
 }
 
 /// The text of the audit event, such as `volume db: update replica_count=2`. It omits random ids,
@@ -173,6 +184,10 @@ impl fmt::Display for Operation {
             Self::Disk { node, path, action } => {
                 (format!("disk {path:?} on node {node}"), serde_json::json!(action))
             }
+            Self::Project { project, action } => {
+                (format!("project {project}"), serde_json::json!(action))
+            }
+            Self::Token { token, action } => (format!("token {token}"), serde_json::json!(action)),
             Self::RecoverMetadata(request) => {
                 ("metadata".into(), serde_json::json!({ "recover": request }))
             }
@@ -224,6 +239,8 @@ impl Manager {
             Operation::CreateSnapshotGroup(_)
             | Operation::Image { .. }
             | Operation::Schedule { .. }
+            | Operation::Project { .. }
+            | Operation::Token { .. }
             | Operation::RecoverMetadata(_) => (None, None),
         };
         let event = Event {
@@ -280,6 +297,12 @@ impl Manager {
             Operation::Disk { node, path, action } => {
                 nodes::get_disk_outcome(&self.cluster, node, path, *action)
             }
+            Operation::Project { project, action } => {
+                projects::get_project_outcome(&self.cluster, project, action)
+            }
+            Operation::Token { token, action } => {
+                projects::get_token_outcome(&self.cluster, token, action)
+            }
             Operation::RecoverMetadata(_) => {
                 recovery::get_recovery_plan(&self.cluster, now, None).map(Outcome::Recovery)
             }
@@ -327,6 +350,15 @@ impl Manager {
             }
             Operation::Disk { node, path, action } => {
                 nodes::execute_disk_action(&mut self.cluster, now, node, path, *action)
+            }
+            Operation::Project { project, action } => projects::execute_project_action(
+                &mut self.cluster,
+                &self.schedules,
+                project,
+                action,
+            ),
+            Operation::Token { token, action } => {
+                projects::execute_token_action(&mut self.cluster, now, token, action)
             }
             Operation::RecoverMetadata(request) => {
                 recovery::recover_metadata(&mut self.cluster, now, request)

@@ -8,7 +8,7 @@ pub use pipevol_api::Page;
 use pipevol_api::{
     ApiError, AttachedVolume, ClusterStatus, MAX_PAGE_LENGTH, NodeAttachments, NodeInfo,
     NodeReplicaStatistics, NodeRole, NodeState, PageQuery, ReplicaInfo, SnapshotQuery, VolumeInfo,
-    VolumeSnapshot, VolumeStatistics,
+    VolumeSnapshot, VolumeStatistics, get_project,
 };
 use pipevol_protocol::{View, VolumeState};
 
@@ -27,6 +27,9 @@ pub(super) fn build_page<V, T>(
     let limit = query.limit.unwrap_or(MAX_PAGE_LENGTH).clamp(1, MAX_PAGE_LENGTH);
     let start = query.after.as_deref().map_or(Bound::Unbounded, Bound::Excluded);
     let range = map.range::<str, _>((start, Bound::Unbounded));
+    let range = range.filter(|(name, _)| {
+        query.project.as_ref().is_none_or(|project| project == get_project(name))
+    });
     let mut entries = range.filter_map(|(name, value)| Some((name, describe(value)?)));
     let (mut names, items): (Vec<_>, Vec<_>) = entries.by_ref().take(limit).unzip();
     Page { items, next_after: entries.next().and(names.pop().cloned()) }
@@ -65,6 +68,9 @@ pub fn list_snapshots(cluster: &Cluster, query: &SnapshotQuery) -> Page<VolumeSn
         .range::<str, _>((Bound::Included(after.0), Bound::Unbounded));
     let volumes =
         volumes.filter(|(name, _)| query.volume.as_ref().is_none_or(|other| other == *name));
+    let volumes = volumes.filter(|(name, _)| {
+        query.project.as_ref().is_none_or(|project| project == get_project(name))
+    });
     let mut snapshots = volumes.flat_map(|(volume, id)| {
         let record = &cluster.volumes[id].record;
         let mut snapshots = Vec::from_iter(record.iter_ready_snapshots().filter(|snapshot| {

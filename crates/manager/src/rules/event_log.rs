@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound;
 use std::time::Instant;
 
-use pipevol_api::{Event, EventKind, EventQuery, MAX_PAGE_LENGTH, get_variant_name};
+use pipevol_api::{Event, EventKind, EventQuery, MAX_PAGE_LENGTH, get_project, get_variant_name};
 
 use super::cluster::Cluster;
 use super::write_queue::WriteQueue;
@@ -86,6 +86,7 @@ impl EventLog {
         let matches = matches.filter(|event| {
             (query.volume.is_none() || query.volume == event.volume)
                 && (query.node.is_none() || query.node == event.node)
+                && query.project.as_ref().is_none_or(|project| belongs_to_project(event, project))
         });
         if query.after.is_some() {
             return matches.take(limit).cloned().collect();
@@ -97,6 +98,16 @@ impl EventLog {
 
     fn get_ids_mut(&mut self, kind: EventKind) -> &mut VecDeque<u64> {
         if kind == EventKind::Audit { &mut self.audit_ids } else { &mut self.other_ids }
+    }
+}
+
+/// An administrator's request can name several projects, so a project has only the audit events of its tokens.
+fn belongs_to_project(event: &Event, project: &str) -> bool {
+    match &event.actor {
+        Some(actor) => {
+            actor.strip_prefix("token ").and_then(pipevol_api::find_stated_project) == Some(project)
+        }
+        None => event.volume.as_deref().map(get_project) == Some(project),
     }
 }
 

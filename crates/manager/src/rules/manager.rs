@@ -106,6 +106,8 @@ impl Manager {
             Record::BackupTarget(record) => self.backups.load_target(record),
             Record::BackupJob(record) => self.backups.load_job(*record),
             Record::Schedule(record) => self.schedules.load_record(*record),
+            Record::Project(record) => cluster.projects.load_project(record),
+            Record::Token(record) => cluster.projects.load_token(record),
             Record::Event(event) => cluster.event_log.insert_event(event),
         }
     }

@@ -13,6 +13,7 @@
 //! | `images` | Which volumes hold and share each base, and the replicas that await a seed |
 //! | `tombstones` | The orders to delete stores |
 //! | `recovery` | The nodes' evidence, and the volumes in recovery mode |
+//! | `projects` | Projects, quotas and tokens |
 //! | `feature_gate` | The feature level, which holds back what an older node would drop or misread |
 //!
 //! These owners call each other, and are the fields of `Cluster`. A feature that builds on them, such as
@@ -31,6 +32,7 @@ mod manager;
 mod migration;
 mod nodes;
 mod placement;
+mod projects;
 mod queries;
 mod records;
 mod recovery;
@@ -57,6 +59,7 @@ pub use self::feature_gate::FEATURE_LEVEL_KEY;
 pub use self::images::ImageAction;
 pub use self::manager::Manager;
 pub use self::nodes::SessionId;
+pub use self::projects::{ProjectAction, TokenAction};
 pub use self::records::{
     DecodeError, Records, build_recovery_writes, contains_volumes, prepare_restored_records,
 };

@@ -227,6 +227,9 @@ pub(super) struct VolumeRecord {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub recovery_order: Option<CreationOrder>,
     pub name: String,
+    /// An administrator has created it for a project, and may name it without that prefix.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_alias: bool,
     /// The volume's former name, if a recovery could not tell which of several volumes had it last.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub ambiguous_name: Option<String>,
@@ -569,6 +572,8 @@ pub(super) enum Record {
     BackupTarget(TargetRecord),
     BackupJob(Box<JobRecord>),
     Schedule(Box<ScheduleRecord>),
+    Project(super::projects::ProjectRecord),
+    Token(pipevol_api::TokenInfo),
 }
 
 /// Decodes all records, and orders each after those that it refers to.
@@ -597,6 +602,8 @@ pub(super) fn decode_records(records: &Records) -> Result<Vec<Record>, DecodeErr
             | Record::BackupTarget(_)
             | Record::BackupJob(_)
             | Record::Schedule(_)
+            | Record::Project(_)
+            | Record::Token(_)
             | Record::Event(_) => true,
         };
         if !has_valid_references {
@@ -632,6 +639,8 @@ fn decode_record(records: &Records, key: &str) -> Result<Option<Record>, DecodeE
         Some("backup-targets") => Record::BackupTarget(decode_value(records, key)?),
         Some("backup-jobs") => Record::BackupJob(decode_value(records, key)?),
         Some("schedules") => Record::Schedule(decode_value(records, key)?),
+        Some("projects") => Record::Project(decode_value(records, key)?),
+        Some("tokens") => Record::Token(decode_value(records, key)?),
         Some("events") => Record::Event(decode_value(records, key)?),
         _ => return Err(DecodeError { key: key.into(), reason: "unknown key prefix".into() }),
     }))

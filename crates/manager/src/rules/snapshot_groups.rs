@@ -7,7 +7,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use pipevol_api::{ApiError, ErrorCode, GroupMember, MAX_GROUP_SIZE, SnapshotInfo};
+use pipevol_api::{
+    ApiError, ErrorCode, GroupMember, MAX_GROUP_SIZE, ProjectUsage, SnapshotInfo, get_project,
+};
 use pipevol_protocol::{
     CatalogChange, Epoch, FeatureLevel, GroupProgress, GroupStep, IntentId, SnapshotId, VolumeId,
 };
@@ -245,6 +247,15 @@ fn start_attempt(
     let ids = Result::<Vec<_>, _>::from_iter(
         members.iter().map(|member| validate_member(cluster, now, member)),
     )?;
+    for name in &names {
+        let snapshot_count =
+            names.iter().filter(|other| get_project(other) == get_project(name)).count() as u64;
+        super::projects::require_quota(
+            cluster,
+            name,
+            ProjectUsage { snapshot_count, ..Default::default() },
+        )?;
+    }
     require_bounded_lists(cluster, ids.iter().copied())
         .map_err(|cause| ErrorCode::FailedPrecondition.with_message(cause))?;
     // Every group queues all of its intents at once, so no two wait for each other.

@@ -14,7 +14,8 @@ use super::volumes::{Volume, Volumes};
 const NODES_PER_PAGE: usize = 32;
 
 pub fn list_node_stages(cluster: &Cluster, query: &PageQuery) -> Page<Vec<StageInfo>> {
-    let query = PageQuery { after: query.after.clone(), limit: Some(NODES_PER_PAGE) };
+    let query =
+        PageQuery { after: query.after.clone(), limit: Some(NODES_PER_PAGE), project: None };
     build_page(&cluster.nodes, &query, |node| {
         Some(describe_stages(&cluster.disks, &cluster.volumes, node, |_| true))
     })

@@ -14,10 +14,11 @@ use super::Server;
 use super::credential_routes::{create_join_token, create_plugin_credential};
 use super::openapi::DocumentedRouter;
 use super::request::{ErrorResponse, Input, NoInput, NodeReader, Operator, PathNames, Reply};
+use super::scope::Scope;
 use crate::leader_record::{FORMAT_VERSION, LEADER_KEY, get_format_version};
 use crate::rules::{
-    Command, DiskAction, ImageAction, Manager, NodeAction, Operation, Outcome, Page,
-    ScheduleAction, SnapshotAction, VolumeAction,
+    Command, DiskAction, ImageAction, Manager, NodeAction, Operation, Outcome, Page, ProjectAction,
+    ScheduleAction, SnapshotAction, TokenAction, VolumeAction,
 };
 use crate::store::verify_records;
 
@@ -26,14 +27,32 @@ struct Read<'a, I> {
     rules: &'a mut Manager,
     now: Instant,
     names: &'a PathNames,
+    scope: &'a Scope,
     input: &'a I,
     query_id: u64,
+}
+
+impl Read<'_, PageQuery> {
+    /// The request's query, limited to the caller's project.
+    fn get_query(&self) -> Result<PageQuery, ApiError> {
+        Ok(PageQuery {
+            project: self.scope.select_project(self.input.project.as_deref())?,
+            ..self.input.clone()
+        })
+    }
 }
 
 pub fn build_router() -> Router<Arc<Server>> {
     let mut router = DocumentedRouter::new();
     router.add_route::<NoInput, ClusterStatus, _>("getStatus", "GET /v1/status", get_status);
-    router.add_read("listEvents", "GET /v1/events", |read| Ok(read.rules.list_events(read.input)));
+    router.add_read("listEvents", "GET /v1/events", |read: Read<EventQuery>| {
+        let mut query = EventQuery {
+            project: read.scope.select_project(read.input.project.as_deref())?,
+            ..read.input.clone()
+        };
+        query.volume.iter_mut().try_for_each(|name| read.scope.resolve_volume(read.rules, name))?;
+        Ok(read.rules.list_events(&query))
+    });
     router.add_route::<NoInput, MetadataBackup, _>("createBackup", "GET /v1/backup", create_backup);
     router.add_route::<JoinTokenRequest, JoinToken, _>(
         "createJoinToken",
@@ -46,6 +65,7 @@ pub fn build_router() -> Router<Arc<Server>> {
     router.add_command::<_, RecoveryPlan>("recoverMetadata", "POST /v1/recovery", |_, request| {
         Operation::RecoverMetadata(request)
     });
+    add_project_routes(&mut router);
     add_volume_routes(&mut router);
     add_snapshot_routes(&mut router);
     add_schedule_routes(&mut router);
@@ -56,11 +76,54 @@ pub fn build_router() -> Router<Arc<Server>> {
     router.into_router()
 }
 
+fn add_project_routes(router: &mut DocumentedRouter) {
+    router.add_list("listProjects", "GET /v1/projects", |read| {
+        Ok(read.rules.list_projects(&read.get_query()?))
+    });
+    router.add_command::<_, ProjectInfo>(
+        "createProject",
+        "POST /v1/projects",
+        |_, CreateProjectRequest { name, quota }| Operation::Project {
+            project: name,
+            action: ProjectAction::Create(quota),
+        },
+    );
+    router.add_command::<_, ProjectInfo>(
+        "updateProject",
+        "PATCH /v1/projects/{project}",
+        |names, quota| Operation::Project {
+            project: names.project,
+            action: ProjectAction::Update(quota),
+        },
+    );
+    router.add_command::<NoInput, ()>(
+        "deleteProject",
+        "DELETE /v1/projects/{project}",
+        |names, _| Operation::Project { project: names.project, action: ProjectAction::Delete },
+    );
+    router.add_list("listTokens", "GET /v1/tokens", |read| {
+        Ok(read.rules.list_tokens(&read.get_query()?))
+    });
+    router.add_command::<CreateTokenRequest, TokenInfo>(
+        "createToken",
+        "POST /v1/tokens",
+        |_, request| Operation::Token {
+            token: request.name.clone(),
+            action: TokenAction::Create(request),
+        },
+    );
+    router.add_command::<NoInput, ()>("revokeToken", "DELETE /v1/tokens/{token}", |names, _| {
+        Operation::Token { token: names.token, action: TokenAction::Revoke }
+    });
+}
+
 fn add_volume_routes(router: &mut DocumentedRouter) {
     let route = |method: &str, suffix: &str| format!("{method} /v1/volumes/{{volume}}{suffix}");
-    router.add_list("listVolumes", "GET /v1/volumes", |read| read.rules.list_volumes(read.input));
+    router.add_list("listVolumes", "GET /v1/volumes", |read| {
+        Ok(read.rules.list_volumes(&read.get_query()?))
+    });
     router.add_list("listVolumeStatistics", "GET /v1/stats", |read| {
-        read.rules.list_volume_statistics(read.now, read.input)
+        Ok(read.rules.list_volume_statistics(read.now, &read.get_query()?))
     });
     router.add_read("getVolume", &route("GET", ""), |read: Read<NoInput>| {
         read.rules.get_volume(&read.names.volume)
@@ -130,8 +193,13 @@ fn add_snapshot_routes(router: &mut DocumentedRouter) {
             read.rules.poll_snapshot_list(read.now, &read.names.volume, read.query_id)
         },
     );
-    router.add_list("listAllSnapshots", "GET /v1/snapshots", |read| {
-        read.rules.list_snapshots(read.input)
+    router.add_list("listAllSnapshots", "GET /v1/snapshots", |read: Read<SnapshotQuery>| {
+        let mut query = SnapshotQuery {
+            project: read.scope.select_project(read.input.project.as_deref())?,
+            ..read.input.clone()
+        };
+        query.volume.iter_mut().try_for_each(|name| read.scope.resolve_volume(read.rules, name))?;
+        Ok(read.rules.list_snapshots(&query))
     });
     router.add_command::<NameRequest, SnapshotInfo>(
         "createSnapshot",
@@ -178,7 +246,8 @@ fn add_snapshot_routes(router: &mut DocumentedRouter) {
 
 fn add_schedule_routes(router: &mut DocumentedRouter) {
     router.add_read("listSchedules", "GET /v1/schedules", |read: Read<NoInput>| {
-        Ok(read.rules.list_schedules())
+        let schedules = read.rules.list_schedules().into_iter();
+        Ok(Vec::from_iter(schedules.filter(|schedule| read.scope.includes(&schedule.spec.name))))
     });
     router.add_command::<ScheduleSpec, ScheduleInfo>(
         "createSchedule",
@@ -201,9 +270,11 @@ fn add_schedule_routes(router: &mut DocumentedRouter) {
 }
 
 fn add_image_routes(router: &mut DocumentedRouter) {
-    router.add_list("listImages", "GET /v1/images", |read| read.rules.list_images(read.input));
+    router.add_list("listImages", "GET /v1/images", |read| {
+        Ok(read.rules.list_images(&read.get_query()?))
+    });
     router.add_list("listBaseVolumes", "GET /v1/base-volumes", |read| {
-        read.rules.list_base_volumes(read.input)
+        Ok(read.rules.list_base_volumes(&read.get_query()?))
     });
     router.add_read("getImage", "GET /v1/images/{image}", |read: Read<NoInput>| {
         read.rules.get_image(&read.names.image)
@@ -220,7 +291,7 @@ fn add_image_routes(router: &mut DocumentedRouter) {
 
 fn add_node_routes(router: &mut DocumentedRouter) {
     let route = |method: &str, suffix: &str| format!("{method} /v1/nodes/{{node}}{suffix}");
-    router.add_list("listNodes", "GET /v1/nodes", |read| read.rules.list_nodes(read.input));
+    router.add_list("listNodes", "GET /v1/nodes", |read| Ok(read.rules.list_nodes(read.input)));
     router.add_read("checkStop", "GET /v1/stop-check", |read| read.rules.check_stop(read.input));
     router.add_read("getNode", &route("GET", ""), |read: Read<NoInput>| {
         read.rules.get_node(&read.names.node)
@@ -328,13 +399,17 @@ impl DocumentedRouter {
         self.add_route::<I, O, _>(operation_id, route, handler);
     }
 
-    fn add_list<Q, T>(&mut self, operation_id: &str, route: &str, list: fn(Read<Q>) -> Page<T>)
-    where
+    fn add_list<Q, T>(
+        &mut self,
+        operation_id: &str,
+        route: &str,
+        list: fn(Read<Q>) -> Result<Page<T>, ApiError>,
+    ) where
         Q: DeserializeOwned + JsonSchema + Send + Sync + 'static,
         T: Serialize + JsonSchema + Send + 'static,
     {
         let handler = move |operator, Input(query)| async move {
-            let Json(page) = execute_read(operator, query, |read| Ok(list(read))).await?;
+            let Json(page) = execute_read(operator, query, list).await?;
             let header = page.next_after.map(|name| [(NEXT_PAGE_HEADER, name)]);
             Ok::<_, ErrorResponse>((header, Json(page.items)))
         };
@@ -365,15 +440,21 @@ async fn execute_read<I, O>(
     read: impl Fn(Read<I>) -> Result<O, ApiError>,
 ) -> Reply<O> {
     let (names, input, query_id) = (&operator.names, &input, operator.derive_query_id());
-    operator.poll_rules(|rules, now| read(Read { rules, now, names, input, query_id })).await
+    operator
+        .poll_rules(|rules, now| {
+            read(Read { rules, now, names, scope: &operator.scope, input, query_id })
+        })
+        .await
 }
 
 async fn execute_command(operator: Operator, operation: Operation) -> Reply<Outcome> {
-    let command = Command {
+    let mut command = Command {
         request_id: operator.request_id.clone(),
         actor: operator.actor.clone(),
         operation,
     };
+    let term = operator.server.get_term()?;
+    term.update_rules(|rules, _| operator.scope.qualify_operation(rules, &mut command.operation))??;
     let (mut is_accepted, mut result_id) = (false, None);
     let advance_command = |rules: &mut Manager, now| {
         if !is_accepted {
@@ -389,6 +470,9 @@ async fn execute_command(operator: Operator, operation: Operation) -> Reply<Outc
     {
         let authority = &operator.server.config.credentials.authority;
         attachment.tls_credential = Some(authority.issue_credential(&subject.into(), None)?);
+    }
+    if let Outcome::Token(info) = &mut outcome {
+        info.token = Some(operator.server.config.credentials.issue_token(info)?);
     }
     Ok(Json(outcome))
 }

@@ -14,6 +14,7 @@ use serde_json::{Value, json};
 use super::Server;
 use super::openapi::DocumentedRouter;
 use super::request::{ErrorResponse, Input, NoInput, Operator, PathNames, Reply};
+use super::scope::Scope;
 use crate::rules::{BackupOrigin, Manager, RequestOrigin};
 use crate::target_access::{TargetAccess, convert_error, poll_rules};
 
@@ -76,6 +77,7 @@ struct Call {
     server: Arc<Server>,
     origin: RequestOrigin,
     names: PathNames,
+    scope: Scope,
 }
 
 impl Call {
@@ -89,6 +91,30 @@ impl Call {
     async fn open_target(&self) -> Result<TargetAccess, ApiError> {
         TargetAccess::open(self.server.get_term()?, &self.names.target).await
     }
+
+    /// Opens the target of the backup in the request's path. Another project's backup looks like an absent one.
+    async fn open_backup(&self) -> Result<(TargetAccess, BackupId), ApiError> {
+        let (id, access) = (parse_id(&self.names)?, self.open_target().await?);
+        if self.scope.project.is_some() {
+            let next = access
+                .repository
+                .list_backups(id.0.checked_sub(1).map(BackupId), 1)
+                .await
+                .map_err(convert_error)?;
+            if !next.iter().any(|summary| summary.id == id && is_visible(&self.scope, summary)) {
+                return Err(convert_error(BackupError::AbsentBackup(id)));
+            }
+        }
+        Ok((access, id))
+    }
+}
+
+/// A backup whose description is unreadable belongs to no project.
+fn is_visible(scope: &Scope, summary: &BackupSummary) -> bool {
+    summary
+        .record
+        .as_ref()
+        .map_or(scope.project.is_none(), |record| scope.includes(&record.source.volume))
 }
 
 async fn run_request<I: Serialize, O: Serialize, F>(
@@ -103,7 +129,10 @@ where
     operator.server.get_term()?;
     let (server, names) = (operator.server.clone(), operator.names.clone());
     let arguments = json!([names.target, names.id, input]);
-    let work = work(Call { server, origin: get_origin(&operator), names }, input);
+    let work = work(
+        Call { server, origin: get_origin(&operator), names, scope: operator.scope.clone() },
+        input,
+    );
     Ok(Json(
         operator
             .server
@@ -130,7 +159,8 @@ async fn remove_target(operator: Operator, _: Input<NoInput>) -> Reply<()> {
         .await
 }
 
-async fn start_backup(call: Call, request: CreateBackupRequest) -> Result<JobInfo, ApiError> {
+async fn start_backup(call: Call, mut request: CreateBackupRequest) -> Result<JobInfo, ApiError> {
+    call.poll_rules(|rules, _| call.scope.resolve_volume(rules, &mut request.volume)).await?;
     let origin = &call.origin;
     if let Some(job) = call
         .poll_rules(|rules, _| rules.find_requested_job(origin, JobKind::Backup, &request.volume))
@@ -141,7 +171,8 @@ async fn start_backup(call: Call, request: CreateBackupRequest) -> Result<JobInf
     call.open_target().await?.start_backup(&BackupOrigin::Request(origin), &request).await
 }
 
-async fn start_restore(call: Call, request: RestoreRequest) -> Result<JobInfo, ApiError> {
+async fn start_restore(call: Call, mut request: RestoreRequest) -> Result<JobInfo, ApiError> {
+    call.scope.qualify_name(&mut request.volume)?;
     let Call { origin, names, .. } = &call;
     if let Some(job) = call
         .poll_rules(|rules, _| rules.find_requested_job(origin, JobKind::Restore, &request.volume))
@@ -149,13 +180,8 @@ async fn start_restore(call: Call, request: RestoreRequest) -> Result<JobInfo, A
     {
         return Ok(job);
     }
-    let backup = call
-        .open_target()
-        .await?
-        .repository
-        .get_backup(parse_id(names)?)
-        .await
-        .map_err(convert_error)?;
+    let (access, id) = call.open_backup().await?;
+    let backup = access.repository.get_backup(id).await.map_err(convert_error)?;
     let (record, volume_id) =
         (backup.record.expect("a complete backup has a record"), VolumeId(rand::random()));
     call.poll_rules(|rules, now| {
@@ -175,24 +201,22 @@ async fn list_backups(
         .map(str::parse::<BackupId>)
         .transpose()
         .map_err(create_invalid_error)?;
-    let list_page = |call: Call, (after, limit)| async move {
-        let summaries = call
-            .open_target()
-            .await?
-            .repository
-            .list_backups(after, limit)
-            .await
-            .map_err(convert_error)?;
-        Ok(Vec::from_iter(summaries.into_iter().map(describe_backup)))
+    let list_page = |call: Call, (after, limit, project): (_, usize, _)| async move {
+        let repository = call.open_target().await?.repository;
+        let mut summaries = repository.list_backups(after, limit).await.map_err(convert_error)?;
+        let next_after = summaries.get(limit - 1).map(|last| last.id);
+        let scope = Scope { project };
+        summaries.retain(|summary| is_visible(&scope, summary));
+        Ok((Vec::from_iter(summaries.into_iter().map(describe_backup)), next_after))
     };
-    let page = run_request(operator, (after, limit), list_page).await?;
-    let next_after = page[limit - 1]["id"].as_str().map(|id| [(NEXT_PAGE_HEADER, id.to_owned())]);
-    Ok((next_after, page))
+    let project = operator.scope.select_project(query.project.as_deref())?;
+    let Json(mut page) = run_request(operator, (after, limit, project), list_page).await?;
+    Ok((page[1].as_str().map(|id| [(NEXT_PAGE_HEADER, id.to_owned())]), Json(page[0].take())))
 }
 
 async fn verify_backup(call: Call, _: &str) -> Result<BackupVerification, ApiError> {
-    let id = parse_id(&call.names)?;
-    let report = call.open_target().await?.verify_backup(id).await?;
+    let (access, id) = call.open_backup().await?;
+    let report = access.verify_backup(id).await?;
     Ok(BackupVerification {
         verified_bytes: report.verified_bytes,
         damaged_object_count: report.damaged_object_count,
@@ -201,7 +225,7 @@ async fn verify_backup(call: Call, _: &str) -> Result<BackupVerification, ApiErr
 }
 
 async fn delete_backup(call: Call, _: &str) -> Result<BackupDeletion, ApiError> {
-    let (id, access) = (parse_id(&call.names)?, call.open_target().await?);
+    let (access, id) = call.open_backup().await?;
     let absence = match access.repository.delete_backup(id).await {
         Ok(()) => {
             let message = format!("backup {id}: delete target={}", call.names.target);
@@ -226,18 +250,31 @@ async fn list_jobs(
     operator: Operator,
     Input(query): Input<PageQuery>,
 ) -> Result<impl IntoResponse, ErrorResponse> {
+    let query =
+        PageQuery { project: operator.scope.select_project(query.project.as_deref())?, ..query };
     let Json(page) = operator.poll_rules(|rules, _| Ok(rules.list_jobs(&query))).await?;
     Ok((page.next_after.map(|id| [(NEXT_PAGE_HEADER, id)]), Json(page.items)))
 }
 
 async fn get_job(operator: Operator, _: Input<NoInput>) -> Reply<JobInfo> {
     let id = JobId(parse_id(&operator.names)?.0);
-    operator.poll_rules(|rules, _| rules.get_job(id)).await
+    operator.poll_rules(|rules, _| find_job(rules, &operator.scope, id)).await
 }
 
 async fn cancel_job(operator: Operator, _: Input<NoInput>) -> Reply<JobInfo> {
     let (id, origin) = (JobId(parse_id(&operator.names)?.0), get_origin(&operator));
-    operator.poll_rules(|rules, now| rules.cancel_job(now, &origin, id)).await
+    operator
+        .poll_rules(|rules, now| {
+            find_job(rules, &operator.scope, id).and_then(|_| rules.cancel_job(now, &origin, id))
+        })
+        .await
+}
+
+fn find_job(rules: &Manager, scope: &Scope, id: JobId) -> Result<JobInfo, ApiError> {
+    rules.get_job(id).ok().filter(|job| scope.includes(&job.volume)).ok_or_else(|| {
+        ErrorCode::NotFound
+            .with_message(format!("job {id} does not exist; see `pipevol backup jobs`"))
+    })
 }
 
 fn get_origin(operator: &Operator) -> RequestOrigin {

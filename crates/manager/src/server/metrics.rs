@@ -28,6 +28,8 @@ type Metric<T> = (&'static str, &'static str, MetricType, fn(&T) -> u64);
 
 #[derive(Debug, Default)]
 struct ClusterMetrics {
+    /// It has only one project's volumes.
+    is_for_project: bool,
     /// Absent on a standby.
     progress: Option<StoreProgress>,
     event_counts: Vec<(EventKind, u64)>,
@@ -44,8 +46,17 @@ pub async fn get_metrics(
     operator: Operator,
     _: Input<NoInput>,
 ) -> Result<impl IntoResponse, ErrorResponse> {
+    let project = &operator.scope.project;
     let metrics = match operator.server.get_term() {
+        Ok(term) if project.is_some() => ClusterMetrics {
+            progress: Some(term.get_progress()),
+            is_for_project: true,
+            volumes: list_all(&term, project, |rules, _, query| rules.list_volumes(query)).await?,
+            statistics: list_all(&term, project, Manager::list_volume_statistics).await?,
+            ..ClusterMetrics::default()
+        },
         Ok(term) => ClusterMetrics {
+            is_for_project: false,
             progress: Some(term.get_progress()),
             event_counts: term.call_rules(|rules, _| Ok(rules.get_event_counts())).await?,
             event_times: term.call_rules(|rules, _| Ok(rules.list_latest_event_times())).await?,
@@ -53,14 +64,15 @@ pub async fn get_metrics(
                 term.call_rules(|rules, _| Ok(rules.count_recovering_volumes())).await?,
             ),
             slow_resources: term.call_rules(|rules, _| Ok(rules.list_slow_resources())).await?,
-            nodes: list_all(&term, |rules, _, query| rules.list_nodes(query)).await?,
+            nodes: list_all(&term, project, |rules, _, query| rules.list_nodes(query)).await?,
             volumes: [
-                list_all(&term, |rules, _, query| rules.list_volumes(query)).await?,
-                list_all(&term, |rules, _, query| rules.list_base_volumes(query)).await?,
+                list_all(&term, project, |rules, _, query| rules.list_volumes(query)).await?,
+                list_all(&term, project, |rules, _, query| rules.list_base_volumes(query)).await?,
             ]
             .concat(),
-            statistics: list_all(&term, Manager::list_volume_statistics).await?,
-            node_stages: list_all(&term, |rules, _, query| rules.list_node_stages(query)).await?,
+            statistics: list_all(&term, project, Manager::list_volume_statistics).await?,
+            node_stages: list_all(&term, project, |rules, _, query| rules.list_node_stages(query))
+                .await?,
         },
         Err(_) => ClusterMetrics::default(),
     };
@@ -78,14 +90,15 @@ pub async fn get_metrics(
 /// Reads one page at a time, so that a scrape of a large cluster does not delay commits.
 async fn list_all<T>(
     term: &Term,
+    project: &Option<String>,
     list: fn(&Manager, std::time::Instant, &PageQuery) -> Page<T>,
 ) -> Result<Vec<T>, ApiError> {
     let mut items = Vec::new();
-    let mut next_query = Some(PageQuery::default());
+    let mut next_query = Some(PageQuery { project: project.clone(), ..PageQuery::default() });
     while let Some(query) = next_query {
         let page = term.call_rules(|rules, now| Ok(list(rules, now, &query))).await?;
         items.extend(page.items);
-        next_query = page.next_after.map(|name| PageQuery { after: Some(name), limit: None });
+        next_query = page.next_after.map(|name| PageQuery { after: Some(name), ..query });
         tokio::task::yield_now().await;
     }
     Ok(items)
@@ -216,7 +229,10 @@ impl ClusterMetrics {
         encode_table(
             encoder,
             tables::STORE,
-            self.progress.iter().map(|progress| (vec![], progress)),
+            self.progress
+                .iter()
+                .filter(|_| !self.is_for_project)
+                .map(|progress| (vec![], progress)),
         )
     }
 

@@ -10,13 +10,14 @@ mod long_requests;
 mod metrics;
 mod openapi;
 mod request;
+mod scope;
 
 use std::sync::Arc;
 use std::time::Instant;
 
 use axum::extract::State;
 use axum::http::{Method, StatusCode, Uri};
-use axum::middleware::map_response_with_state;
+use axum::middleware::{from_fn_with_state, map_response_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
@@ -47,6 +48,7 @@ impl Server {
     fn build_router(self) -> Router {
         let server = Arc::new(self);
         admin_routes::build_router()
+            .layer(from_fn_with_state(server.clone(), scope::shorten_names))
             .merge(agent_routes::build_router())
             .merge(commit_routes::build_router())
             .layer(map_response_with_state(server.clone(), add_standbys_header))

@@ -7,13 +7,13 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use axum::Json;
-use axum::extract::{FromRequest, FromRequestParts, Path, Query, Request};
+use axum::extract::{FromRequest, FromRequestParts, MatchedPath, Path, Query, Request};
 use axum::http::request::Parts;
-use axum::http::{Method, StatusCode, header};
+use axum::http::{HeaderMap, Method, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use pipevol_api::{
     ApiError, ErrorCode, JoinScope, MAX_SERVER_WAIT, NodeIdentity, Principal, REQUEST_ID_HEADER,
-    Subject,
+    Role, Subject, TokenClaims,
 };
 use pipevol_protocol::Checksum;
 use serde::Deserialize;
@@ -21,6 +21,7 @@ use serde::de::DeserializeOwned;
 
 use super::Server;
 use super::connections::{Peer, Transport};
+use super::scope::{Scope, is_project_route};
 use crate::rules::Manager;
 use crate::term::Term;
 
@@ -50,6 +51,7 @@ impl IntoResponse for ErrorResponse {
             ErrorCode::AlreadyExists
             | ErrorCode::FailedPrecondition
             | ErrorCode::PlacementRefused
+            | ErrorCode::QuotaExceeded
             | ErrorCode::NotRegistered => StatusCode::CONFLICT,
             ErrorCode::Internal => StatusCode::INTERNAL_SERVER_ERROR,
             ErrorCode::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
@@ -70,23 +72,33 @@ pub struct PathNames {
     pub target: String,
     pub schedule: String,
     pub image: String,
+    pub project: String,
+    pub token: String,
     /// Of a backup or a job.
     pub id: String,
 }
 
-/// A request with the admin credential, or a GET request with the read-only credential.
+/// A request that the admin credential, the read-only credential or a named token allows.
 pub struct Operator {
     pub server: Arc<Server>,
     pub actor: String,
     pub request_id: Option<String>,
+    /// Those of volumes, images and schedules are full names.
     pub names: PathNames,
+    pub scope: Scope,
+    token: Option<TokenClaims>,
 }
 
 impl Operator {
     pub async fn poll_rules<T>(
         &self,
-        call: impl FnMut(&mut Manager, Instant) -> Result<T, ApiError>,
+        mut call: impl FnMut(&mut Manager, Instant) -> Result<T, ApiError>,
     ) -> Reply<T> {
+        // A request can wait for minutes, and its token may be revoked meanwhile.
+        let call = |rules: &mut Manager, now| {
+            self.token.iter().try_for_each(|claims| rules.check_token(now, claims).map(drop))?;
+            call(rules, now)
+        };
         let max_wait =
             if self.request_id.is_some() { MAX_SERVER_WAIT } else { MAX_WAIT_WITHOUT_ID };
         Ok(Json(self.server.get_term()?.poll_rules(max_wait, call).await?))
@@ -106,13 +118,15 @@ impl FromRequestParts<Arc<Server>> for Operator {
         server: &Arc<Server>,
     ) -> Result<Self, ErrorResponse> {
         let (principal, peer) = authenticate_request(parts, server)?;
-        let actor = match principal {
-            Principal::Admin => format!("admin from {}", peer.address.ip()),
-            Principal::ReadOnly if parts.method == Method::GET => {
-                format!("read-only from {}", peer.address.ip())
-            }
-            Principal::ReadOnly => {
-                return Err(create_denial("the read-only credential allows only GET requests"));
+        let (caller, role, token) = match principal {
+            Principal::Admin => ("admin".into(), Role::Operator, None),
+            Principal::ReadOnly => ("read-only".into(), Role::Reader, None),
+            Principal::Token(claims) => {
+                let role = server
+                    .get_term()?
+                    .update_rules(|rules, now| rules.check_token(now, &claims))??;
+                let project = claims.project.as_deref().unwrap_or("*");
+                (format!("token {project}:{}", claims.name), role, Some(claims))
             }
             Principal::NodePlugin(_) => {
                 return Err(create_denial(
@@ -123,6 +137,16 @@ impl FromRequestParts<Arc<Server>> for Operator {
                 return Err(create_denial("a node's credential cannot administer the cluster"));
             }
         };
+        let scope = Scope { project: token.as_ref().and_then(|claims| claims.project.clone()) };
+        let route = parts.extensions.get::<MatchedPath>().map_or("", MatchedPath::as_str);
+        if scope.project.is_some() && !is_project_route(&parts.method, route) {
+            return Err(create_denial(
+                "a project's token cannot administer or inspect the cluster",
+            ));
+        }
+        if role == Role::Reader && parts.method != Method::GET {
+            return Err(create_denial("the read-only credential allows only GET requests"));
+        }
         let request_id = parts.headers.get(REQUEST_ID_HEADER).map(|value| {
             let text = value
                 .to_str()
@@ -134,9 +158,24 @@ impl FromRequestParts<Arc<Server>> for Operator {
                 ))
             })
         });
-        let Path(names) =
+        // Two projects may use the same id, and a header's value has no line feed.
+        let request_id = request_id
+            .transpose()?
+            .map(|id| scope.project.iter().fold(id, |id, project| format!("{project}\n{id}")));
+        let Path::<PathNames>(mut names) =
             Path::from_request_parts(parts, server).await.map_err(create_invalid_error)?;
-        Ok(Self { server: server.clone(), actor, request_id: request_id.transpose()?, names })
+        for name in
+            [&mut names.image, &mut names.schedule].into_iter().filter(|name| !name.is_empty())
+        {
+            scope.qualify_name(name)?;
+        }
+        if !names.volume.is_empty() {
+            server
+                .get_term()?
+                .update_rules(|rules, _| scope.resolve_volume(rules, &mut names.volume))??;
+        }
+        let actor = format!("{caller} from {}", peer.address.ip());
+        Ok(Self { server: server.clone(), actor, request_id, names, scope, token })
     }
 }
 
@@ -258,16 +297,18 @@ impl<T: DeserializeOwned> FromRequest<Arc<Server>> for Input<T> {
     }
 }
 
+pub fn authenticate_bearer(headers: &HeaderMap, server: &Server) -> Option<Principal> {
+    let (scheme, token) = headers.get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+    scheme
+        .eq_ignore_ascii_case("bearer")
+        .then(|| server.config.credentials.authenticate_token(token))?
+}
+
 fn authenticate_request(
     parts: &Parts,
     server: &Server,
 ) -> Result<(Principal, Arc<Peer>), ApiError> {
-    let header = parts
-        .headers
-        .get(header::AUTHORIZATION)
-        .and_then(|value| value.to_str().ok()?.split_once(' '));
-    let token = header.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"));
-    let bearer = token.and_then(|(_, token)| server.config.credentials.authenticate_token(token));
+    let bearer = authenticate_bearer(&parts.headers, server);
     let peer = parts.extensions.get::<Arc<Peer>>().expect("each connection adds its peer");
     let principal = select_principal(&peer.transport, bearer).ok_or_else(|| {
         ErrorCode::Unauthenticated.with_message(
@@ -280,13 +321,14 @@ fn authenticate_request(
     Ok((principal, peer.clone()))
 }
 
-/// Over TLS, only a join token is valid without a matching client certificate.
+/// Over TLS, only a join token or a named token is valid without a matching client certificate.
 fn select_principal(transport: &Transport, bearer: Option<Principal>) -> Option<Principal> {
     let Transport::Tls(claims) = transport else { return bearer };
     match (claims.as_ref().map(|claims| &claims.subject), &bearer) {
         (Some(Subject::Node(identity)), _) => Some(Principal::Node(identity.clone())),
         (Some(Subject::NodePlugin(identity)), _) => Some(Principal::NodePlugin(identity.clone())),
         (Some(Subject::Operator), Some(Principal::Admin | Principal::ReadOnly))
+        | (None | Some(Subject::Operator), Some(Principal::Token(_)))
         | (None, Some(Principal::JoiningNode(_))) => bearer,
         _ => None,
     }

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result, anyhow, ensure};
 use pipevol::cluster::{CLIENT_CONFIG_FILE_NAME, LocalCluster};
-use pipevol_api::{ApiError, Client, ErrorCode, load_config};
+use pipevol_api::{ApiError, Client, ClientConfig, ErrorCode, Secret, load_config};
 use serde::Serialize;
 
 use crate::terminal::{print_json, quote_argument};
@@ -33,7 +33,7 @@ impl Context {
              --config FILE or PIPEVOL_CONFIG",
             path.display()
         );
-        let client = Client::new(&load_config(&path)?)?;
+        let client = Client::new(&self.load_client_config()?)?;
         let local_directory = find_local_cluster(&path);
         // `up` keeps the config of a local cluster complete.
         let client = if local_directory.is_some() { client } else { client.with_discovery(&path) };
@@ -45,6 +45,18 @@ impl Context {
                 ),
                 _ => error,
             }
+        })
+    }
+
+    /// `PIPEVOL_TOKEN` replaces the config's token.
+    pub fn load_client_config(&self) -> Result<ClientConfig> {
+        let config: ClientConfig = load_config(&self.get_client_config_path()?)?;
+        // An empty variable is refused, since the config's token may allow far more than the intended one.
+        let Some(token) = std::env::var_os("PIPEVOL_TOKEN") else { return Ok(config) };
+        let token = token.into_string().ok().filter(|token| !token.is_empty());
+        Ok(ClientConfig {
+            token: Secret::new(token.context("PIPEVOL_TOKEN is empty or not UTF-8")?),
+            ..config
         })
     }
 

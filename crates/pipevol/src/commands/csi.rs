@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result, ensure};
-use pipevol_api::{Client, ClientConfig, load_config, save_config, validate_name};
+use pipevol_api::{Client, ClientConfig, save_config, validate_name};
 use pipevol_csi::{PluginConfig, run_plugin};
 use pipevol_files::bind_private_socket;
 
@@ -41,7 +41,7 @@ fn parse_endpoint(text: &str) -> Result<PathBuf> {
 
 pub fn run(Arguments { endpoint, node, socket, log }: Arguments, context: &Context) -> Result<()> {
     log.run_with_logging(|| {
-        let config: ClientConfig = load_config(&context.get_client_config_path()?)?;
+        let config = context.load_client_config()?;
         let plugin_node = config.token.find_plugin_node();
         if let Some((node, plugin_node)) = node.as_ref().zip(plugin_node.as_ref()) {
             ensure!(
@@ -77,7 +77,7 @@ pub async fn write_plugin_config(
     client: &Client,
     context: &Context,
 ) -> Result<()> {
-    let ClientConfig { managers, .. } = load_config(&context.get_client_config_path()?)?;
+    let ClientConfig { managers, .. } = context.load_client_config()?;
     ensure!(!path.try_exists()?, "{path:?} already exists; delete it, or choose another --output");
     let credential = client.create_plugin_credential(node).await?;
     save_config(

@@ -32,7 +32,8 @@ pub struct Arguments {
 pub async fn run(arguments: Arguments, client: &Client, context: &Context) -> Result<()> {
     let Arguments { volume, node, limit, follow } = arguments;
     ensure!(!(follow && context.json), "--json prints one document, so it excludes --follow");
-    let mut query = EventQuery { after: None, limit: Some(limit.into()), volume, node };
+    let mut query =
+        EventQuery { after: None, limit: Some(limit.into()), volume, node, project: None };
     let mut events = client.list_events(&query).await?;
     let mut table = Table::new(&["TIME", "KIND", "VOLUME", "NODE", "MESSAGE"]);
     context.print_result(&events, |events| print_events(&mut table, events))?;

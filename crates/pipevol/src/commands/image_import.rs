@@ -7,7 +7,7 @@ use anyhow::{Context as _, Result, anyhow, ensure};
 use pipevol::units::format_size;
 use pipevol_api::{
     ApiError, AttachRequest, Client, CreateImageRequest, CreateVolumeRequest,
-    DEFAULT_REPLICA_COUNT, ErrorCode, ImageInfo, validate_name,
+    DEFAULT_REPLICA_COUNT, ErrorCode, ImageInfo, validate_full_name,
 };
 use pipevol_bench::BlockClient;
 use pipevol_protocol::FeatureLevel;
@@ -53,7 +53,9 @@ pub async fn run(
     let file = ImageFile::open(path, arguments.format)
         .with_context(|| format!("cannot import {}", path.display()))?;
     require_new_image(client, name).await?;
-    let volume = format!("importing-{:016x}", rand::random::<u64>());
+    // It is in the image's project, so that the image shares no block with another project's volume.
+    let prefix = name.strip_suffix(pipevol_api::split_full_name(name).1).unwrap_or_default();
+    let volume = format!("{prefix}importing-{:016x}", rand::random::<u64>());
     let request = CreateVolumeRequest {
         name: volume.clone(),
         size_bytes: file.size_bytes,
@@ -80,8 +82,12 @@ pub async fn run(
 
 /// The manager checks this again, but only after the whole copy.
 async fn require_new_image(client: &Client, name: &str) -> Result<()> {
-    validate_name("image", name)?;
-    let status = client.get_status().await?;
+    validate_full_name("image", name)?;
+    // A project's token cannot read the status, and exists only at the needed level.
+    let status = match client.get_status().await {
+        Err(ApiError { code: ErrorCode::PermissionDenied, .. }) => Default::default(),
+        result => result?,
+    };
     if let Some(obstacle) = status.feature_level_obstacle {
         let level = FeatureLevel::V6;
         ensure!(

@@ -19,6 +19,7 @@ mod mapping;
 mod metadata;
 mod node;
 mod own_executable;
+mod project;
 mod restart;
 mod restart_socket;
 mod restart_trigger;
@@ -30,6 +31,7 @@ mod soak;
 mod status;
 mod temporary_volume;
 mod tls_directory;
+mod token;
 mod top;
 mod value_parsers;
 mod volume;
@@ -82,6 +84,10 @@ enum Command {
     #[command(subcommand)]
     Schedule(schedule::Command),
     #[command(subcommand)]
+    Project(project::Command),
+    #[command(subcommand)]
+    Token(token::Command),
+    #[command(subcommand)]
     Node(node::Command),
     #[command(subcommand)]
     Disk(disk::Command),
@@ -128,6 +134,8 @@ pub fn run(Arguments { command, context }: Arguments) -> Result<()> {
         Command::Image(command) => image::run(command, &context),
         Command::Backup(command) => context.run_with_client(backup::run, command),
         Command::Schedule(command) => context.run_with_client(schedule::run, command),
+        Command::Project(command) => context.run_with_client(project::run, command),
+        Command::Token(command) => context.run_with_client(token::run, command),
         Command::Node(node::Command::Join(arguments)) => setup::run_join(*arguments, &context),
         Command::Node(node::Command::Admin(command)) => context.run_with_client(node::run, command),
         Command::Disk(command) => context.run_with_client(disk::run, command),

@@ -5,7 +5,9 @@ use std::str::FromStr;
 
 use anyhow::{Context as _, Result};
 use pipevol::units::format_size;
-use pipevol_api::{Client, CreateGroupRequest, GroupMember, SnapshotInfo, validate_name};
+use pipevol_api::{
+    Client, CreateGroupRequest, GroupMember, SnapshotInfo, validate_full_name, validate_name,
+};
 
 use super::volume::ExportArguments;
 use super::{Context, snapshot_diff};
@@ -81,7 +83,7 @@ impl FromStr for SnapshotName {
     fn from_str(text: &str) -> Result<Self> {
         let (volume, snapshot) =
             text.split_once('@').context("expected VOLUME@SNAPSHOT, such as db@nightly")?;
-        validate_name("volume", volume)?;
+        validate_full_name("volume", volume)?;
         validate_name("snapshot", snapshot)?;
         Ok(Self { volume: volume.into(), snapshot: snapshot.into() })
     }

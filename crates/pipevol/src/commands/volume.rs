@@ -164,6 +164,9 @@ Examples:
   pipevol volume create scratch --size 500GB --replicas 2 --io-timeout 10s")]
 pub struct CreateArguments {
     name: String,
+    /// The project that owns the volume [default: that of the token, or "default"]
+    #[arg(long)]
+    project: Option<String>,
     /// Size, such as 50G, 50GiB (both binary) or 50GB (decimal); rounded up to 4 KiB
     #[arg(long, value_parser = parse_size, required_unless_present = "image")]
     size: Option<u64>,
@@ -312,7 +315,7 @@ pub async fn run(command: Command, client: &Client, context: &Context) -> Result
         Command::Clone { source, name } => {
             let cloning = client.clone_snapshot(&source.volume, &source.snapshot, &name);
             let volume = show_progress(format!("Cloning {source}"), cloning).await?;
-            context.print_change(&volume, &format!("Created volume {name} from {source}"))
+            context.print_change(&volume, &format!("Created volume {} from {source}", volume.name))
         }
         Command::Verify { name } => verify_volume(&name, client, context).await,
         Command::Wait { name, timeout } => {
@@ -339,6 +342,7 @@ async fn create_volume(
     let name = arguments.name;
     let request = CreateVolumeRequest {
         name: name.clone(),
+        project: arguments.project,
         size_bytes: arguments.size.unwrap_or(0),
         image: arguments.image,
         snapshot: None,
@@ -352,7 +356,7 @@ async fn create_volume(
     let volume = show_progress(format!("Creating {name}"), client.create_volume(&request)).await?;
     let size = format_size(volume.size_bytes);
     let replicas = format_count(volume.replica_count.into(), "replica");
-    context.print_change(&volume, &format!("Created volume {name} ({size}, {replicas})"))
+    context.print_change(&volume, &format!("Created volume {} ({size}, {replicas})", volume.name))
 }
 
 async fn resize_volume(

@@ -38,6 +38,7 @@ mod monitoring;
 mod nbd;
 mod node_files;
 mod overload;
+mod projects;
 mod rebuild;
 mod recovery;
 mod replaced_attach;

@@ -297,7 +297,14 @@ impl Backups {
     pub fn list_jobs(&self, query: &PageQuery) -> Page<JobInfo> {
         let after = query.after.as_ref().and_then(|text| text.parse::<JobId>().ok());
         let limit = query.limit.unwrap_or(MAX_PAGE_LENGTH).clamp(1, MAX_PAGE_LENGTH);
-        let jobs = self.jobs.values().filter(|job| Some(job.info.id) > after).take(limit);
+        let is_listed = |job: &&JobRecord| {
+            Some(job.info.id) > after
+                && query
+                    .project
+                    .as_ref()
+                    .is_none_or(|project| project == pipevol_api::get_project(&job.info.volume))
+        };
+        let jobs = self.jobs.values().filter(is_listed).take(limit);
         let items = Vec::from_iter(jobs.map(|job| job.info.clone()));
         Page { next_after: items.get(limit - 1).map(|last| last.id.to_string()), items }
     }

@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use pipevol_api::{
     ApiError, AttachRequest, CreateBackupRequest, CreateVolumeRequest, ErrorCode, Event, EventKind,
-    JobInfo, JobKind, JobStatus, REQUEST_ID_HEADER, RestoreRequest,
+    JobInfo, JobKind, JobStatus, REQUEST_ID_HEADER, RestoreRequest, format_full_name, get_project,
 };
 use pipevol_backup::{BackupRecord, SnapshotDescription};
 use pipevol_protocol::{JobId, SnapshotIdentity, VolumeId};
@@ -183,7 +183,7 @@ impl Backups {
         self.get_target_spec(cluster, target)?;
         self.require_unreserved_name(&volume)?;
         volumes::validate_new_volume(cluster, now, volume_id, &volume)?;
-        let name = format!("restoring-{volume_id}");
+        let name = format_full_name(get_project(&volume), &format!("restoring-{volume_id}"));
         let creation = CreateVolumeRequest {
             name,
             size_bytes,

@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use pipevol_api::{
     ApiError, CreateVolumeRequest, DEFAULT_REPLICA_COUNT, ErrorCode, ImageInfo, PageQuery,
-    validate_name,
+    validate_full_name,
 };
 use pipevol_protocol::{BaseId, FeatureLevel, SnapshotIdentity, VolumeId, VolumeState};
 use serde::Serialize;
@@ -73,7 +73,7 @@ fn create_image(
     id: VolumeId,
     [volume_name, snapshot_name]: [&String; 2],
 ) -> Result<(), ApiError> {
-    validate_name("image", name)?;
+    validate_full_name("image", name)?;
     require_feature_level(cluster, FeatureLevel::V6, "create an image")?;
     if find_image_base(cluster, name).is_ok() {
         return Err(ErrorCode::AlreadyExists
@@ -90,6 +90,7 @@ fn create_image(
     let contents =
         BaseContents { snapshot: source.get_snapshot_identity(snapshot), image: Some(image) };
     let size_bytes = source.get_snapshot_size(snapshot);
+    volumes::require_volume_quota(cluster, name, size_bytes)?;
     let mut record = volumes::build_base_record(cluster, source, id, size_bytes, contents)?;
     // The image may outlive every other copy of its data.
     let replica_count = record.replica_count.max(DEFAULT_REPLICA_COUNT);
@@ -200,6 +201,13 @@ fn find_image_base(cluster: &Cluster, name: &str) -> Result<BaseId, ApiError> {
     images.max_by_key(|(_, image)| image.creation_order).map(|(base, _)| base).ok_or_else(|| {
         ErrorCode::NotFound
             .with_message(format!("image {name:?} does not exist; see `pipevol image list`"))
+    })
+}
+
+/// The full name and the size in bytes of each image.
+pub fn iter_image_sizes(cluster: &Cluster) -> impl Iterator<Item = (&str, u64)> {
+    iter_images(cluster).filter_map(|(base, image)| {
+        Some((image.name.as_str(), iter_base_volumes(cluster, base).next()?.record.size_bytes))
     })
 }
 

@@ -20,8 +20,8 @@ use serde::{Deserialize, Serialize};
 
 pub use self::commands::{
     ImageAction, create_volume_from_image, describe_failed_clone, execute_image_action,
-    find_image_name, find_snapshot_base, get_image, get_image_outcome, list_images,
-    require_unfailed_clone, require_user_volume, select_healthy_source,
+    find_image_name, find_snapshot_base, get_image, get_image_outcome, iter_image_sizes,
+    list_images, require_unfailed_clone, require_user_volume, select_healthy_source,
 };
 pub use self::seeds::{
     advance_seeds, complete_seed, estimate_added_bytes, estimate_seeded_bytes, list_base_disks,
@@ -44,7 +44,7 @@ pub struct BaseContents {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ImageRecord {
-    name: String,
+    pub name: String,
     /// Unix time.
     created_at_ms: u64,
     /// A recovery can bring back a deleted image. The name then belongs to the later one.

@@ -85,7 +85,8 @@ pub fn admit_node(
     Ok(identity)
 }
 
-pub(super) fn revoke_credentials(cluster: &mut Cluster, now: Instant, name: &str, min_serial: u64) {
+/// `name` is that of a node, or one that no node can have.
+pub fn revoke_credentials(cluster: &mut Cluster, now: Instant, name: &str, min_serial: u64) {
     let record = RevocationRecord {
         name: name.into(),
         min_serial: min_serial.max(cluster.nodes.get_min_serial(name)),
@@ -110,7 +111,7 @@ pub(super) fn restore_revocations(cluster: &mut Cluster, now: Instant, reported:
             cluster.write_queue.start_group();
             revoke_credentials(cluster, now, &name, revocation.min_serial);
             let message = format!(
-                "the metadata lacked the removal or replacement of node {name}, so its old credential is revoked again"
+                "the metadata lacked the revocation of a credential of {name}, so it is revoked again"
             );
             cluster.record_event(now, EventKind::RecoveryCompleted, None, Some(&name), message);
         }

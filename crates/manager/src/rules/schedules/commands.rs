@@ -3,8 +3,8 @@
 use std::time::Instant;
 
 use pipevol_api::{
-    ApiError, ErrorCode, MAX_NAME_LENGTH, ScheduleInfo, ScheduleSpec, format_labels,
-    validate_labels, validate_name,
+    ApiError, ErrorCode, MAX_NAME_LENGTH, ScheduleInfo, ScheduleSpec, format_labels, get_project,
+    split_full_name, validate_full_name, validate_labels,
 };
 use pipevol_protocol::{FeatureLevel, MAX_SNAPSHOT_COUNT};
 
@@ -93,6 +93,10 @@ impl Schedules {
         self.records.values().map(|record| record.describe_schedule(cluster)).collect()
     }
 
+    pub fn count_project_schedules(&self, project: &str) -> usize {
+        self.records.keys().filter(|name| get_project(name) == project).count()
+    }
+
     pub fn require_unused_target(&self, target: &str) -> Result<(), ApiError> {
         let mut specs = self.records.values().map(|record| &record.spec);
         specs.find(|spec| spec.target.as_deref() == Some(target)).map_or(Ok(()), |spec| {
@@ -118,15 +122,17 @@ impl Schedules {
         time_ms: u64,
         ScheduleSpec { name, selector, cron, keep_count, target, .. }: &ScheduleSpec,
     ) -> Result<(), ApiError> {
-        validate_name("schedule", name)?;
+        validate_full_name("schedule", name)?;
         validate_labels(selector)?;
         let calendar = Calendar::parse(cron)?;
         require_feature_level(cluster, FeatureLevel::V6, "create a schedule")?;
         target.iter().try_for_each(|target| backups.get_target_spec(cluster, target).map(drop))?;
-        let problem = if name.len() > MAX_SCHEDULE_NAME_LENGTH {
+        let (project, local_name) = split_full_name(name);
+        cluster.projects.require_project(project)?;
+        let problem = if local_name.len() > MAX_SCHEDULE_NAME_LENGTH {
             format!(
                 "the name of a schedule may have {MAX_SCHEDULE_NAME_LENGTH} characters, not {}",
-                name.len()
+                local_name.len()
             )
         } else if selector.is_empty() {
             "the selector needs at least one label".into()
@@ -138,9 +144,9 @@ impl Schedules {
             return Err(ErrorCode::AlreadyExists.with_message(format!(
                 "schedule {name} already exists; to change it, delete it and create it again"
             )));
-        } else if self.records.len() >= MAX_SCHEDULE_COUNT {
+        } else if self.count_project_schedules(project) >= MAX_SCHEDULE_COUNT {
             return Err(ErrorCode::FailedPrecondition.with_message(format!(
-                "the cluster has the maximum of {MAX_SCHEDULE_COUNT} schedules"
+                "project {project} has the maximum of {MAX_SCHEDULE_COUNT} schedules"
             )));
         } else {
             return Ok(());
@@ -154,7 +160,7 @@ impl ScheduleRecord {
         let calendar = Calendar::parse(&self.spec.cron).ok();
         ScheduleInfo {
             spec: self.spec.clone(),
-            volume_count: select_volumes(cluster, &self.spec.selector).len(),
+            volume_count: select_volumes(cluster, &self.spec).len(),
             next_run_at_ms: calendar
                 .and_then(|calendar| calendar.find_next_time(self.scheduled_until_ms)),
             is_running: !self.runs.is_empty(),
@@ -174,7 +180,7 @@ impl ScheduleRecord {
 
     fn plan_manual_run(&self, cluster: &Cluster, time_ms: u64) -> Result<Run, ApiError> {
         self.require_no_manual_run()?;
-        let volumes = select_volumes(cluster, &self.spec.selector);
+        let volumes = select_volumes(cluster, &self.spec);
         if volumes.is_empty() {
             return Err(ErrorCode::FailedPrecondition.with_message(format!(
                 "no volume has the labels {}; add them with `pipevol volume set NAME --label KEY=VALUE`",

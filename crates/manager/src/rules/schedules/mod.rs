@@ -13,7 +13,7 @@ mod tasks;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use pipevol_api::{Labels, RunResult, ScheduleSpec};
+use pipevol_api::{RunResult, ScheduleSpec, get_project};
 use pipevol_protocol::VolumeId;
 use serde::{Deserialize, Serialize};
 
@@ -55,10 +55,12 @@ impl Schedules {
 }
 
 /// In the order of their names.
-fn select_volumes(cluster: &Cluster, selector: &Labels) -> Vec<VolumeId> {
+fn select_volumes(cluster: &Cluster, spec: &ScheduleSpec) -> Vec<VolumeId> {
     let is_selected = |id: &VolumeId| {
-        let labels = &cluster.volumes[id].record.labels;
-        selector.iter().all(|(key, value)| labels.get(key) == Some(value))
+        let record = &cluster.volumes[id].record;
+        let labels = &record.labels;
+        get_project(&record.name) == get_project(&spec.name)
+            && spec.selector.iter().all(|(key, value)| labels.get(key) == Some(value))
     };
     cluster.volumes.get_ids_by_name().values().copied().filter(is_selected).collect()
 }

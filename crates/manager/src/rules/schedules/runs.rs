@@ -58,7 +58,11 @@ impl Run {
 
     pub fn format_snapshot_name(&self, spec: &ScheduleSpec) -> String {
         let suffix = if self.is_manual() { "-manual" } else { "" };
-        format!("{}-{}{suffix}", spec.name, format_time(self.due_at_ms))
+        format!(
+            "{}-{}{suffix}",
+            pipevol_api::split_full_name(&spec.name).1,
+            format_time(self.due_at_ms)
+        )
     }
 
     fn has_running_task(&self) -> bool {
@@ -66,7 +70,7 @@ impl Run {
     }
 
     fn plan_tasks(&self, cluster: &Cluster, spec: &ScheduleSpec) -> Progress {
-        let volumes = select_volumes(cluster, &spec.selector);
+        let volumes = select_volumes(cluster, spec);
         let interval_ms = self.deadline_ms.map_or(0, |deadline_ms| deadline_ms - self.due_at_ms);
         let spread_ms = (interval_ms / 2).clamp(1, MAX_SPREAD_MS);
         let snapshot = self.format_snapshot_name(spec);

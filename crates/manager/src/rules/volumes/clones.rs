@@ -2,10 +2,15 @@
 
 use std::time::Instant;
 
-use pipevol_api::{ApiError, CreateVolumeRequest, DEFAULT_IO_TIMEOUT_MS, ErrorCode, GroupMember};
+use pipevol_api::{
+    ApiError, CreateVolumeRequest, DEFAULT_IO_TIMEOUT_MS, ErrorCode, GroupMember, format_full_name,
+    get_project,
+};
 use pipevol_protocol::{BaseId, DiskId, FeatureLevel, IntentAction, SnapshotId, VolumeId};
 
-use super::commands::{build_volume_record, get_creation_order, validate_new_volume};
+use super::commands::{
+    build_volume_record, get_creation_order, require_volume_quota, validate_new_volume,
+};
 use super::enforcement::require_available;
 use super::snapshots::{queue_intent, require_intent_capacity};
 use super::{add_volume, notify_controller, reconfigure_volume, update_volume};
@@ -26,6 +31,7 @@ pub(super) fn start_clone(
     let source = &cluster.volumes[&source_id].record;
     let size_bytes = source.get_snapshot_size(source.find_ready_snapshot(snapshot_name)?);
     validate_new_volume(cluster, now, id, name)?;
+    require_volume_quota(cluster, name, size_bytes)?;
     require_available(cluster, now, &cluster.volumes[&source_id])?;
     let record = VolumeRecord {
         name: name.into(),
@@ -159,8 +165,9 @@ pub fn build_base_record(
     size_bytes: u64,
     contents: BaseContents,
 ) -> Result<VolumeRecord, ApiError> {
+    let project = get_project(contents.image.as_ref().map_or(&source.name, |image| &image.name));
     Ok(VolumeRecord {
-        name: format!("base-{id}"),
+        name: format_full_name(project, &format!("base-{id}")),
         min_replica_count: 1,
         io_timeout_ms: DEFAULT_IO_TIMEOUT_MS,
         base: Some(BaseId(id.0)),

@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use pipevol_api::{
     ApiError, CreateVolumeRequest, DEFAULT_IO_TIMEOUT_MS, DEFAULT_REPLICA_COUNT, ErrorCode, Labels,
-    UpdateVolumeRequest, validate_labels, validate_name,
+    ProjectUsage, UpdateVolumeRequest, get_project, validate_full_name, validate_labels,
 };
 use pipevol_protocol::{
     BLOCK_SIZE, DiskId, FeatureLevel, MAX_REPLICA_COUNT, MAX_SHARD_COUNT, MAX_VOLUME_BYTES,
@@ -28,7 +28,7 @@ use crate::rules::feature_gate::require_feature_level;
 use crate::rules::records::{CreationOrder, DeletionCause, ReplicaRecord, VolumeRecord};
 use crate::rules::term::Term;
 use crate::rules::write_queue::WriteQueue;
-use crate::rules::{descriptions, images, placement, recovery, repair, tombstones};
+use crate::rules::{descriptions, images, placement, projects, recovery, repair, tombstones};
 
 const IO_TIMEOUT_RANGE_MS: RangeInclusive<u64> = 100..=86_400_000;
 
@@ -80,7 +80,10 @@ pub fn build_volume_record(
     let replica_count = request.replica_count.unwrap_or(DEFAULT_REPLICA_COUNT);
     let min_replica_count = request.min_replica_count.unwrap_or(1);
     validate_min_replica_count(min_replica_count, replica_count)?;
+    require_volume_quota(cluster, &request.name, round_size(request.size_bytes))?;
     Ok(VolumeRecord {
+        has_alias: request.project.is_some()
+            && get_project(&request.name) != pipevol_api::DEFAULT_PROJECT,
         id,
         creation_order: get_creation_order(&cluster.term, &cluster.write_queue),
         name: request.name.clone(),
@@ -93,6 +96,19 @@ pub fn build_volume_record(
         controller: cluster.placement.choose_controller()?,
         ..VolumeRecord::default()
     })
+}
+
+/// Call this before a volume or an image is added.
+pub fn require_volume_quota(
+    cluster: &Cluster,
+    name: &str,
+    size_bytes: u64,
+) -> Result<(), ApiError> {
+    projects::require_quota(
+        cluster,
+        name,
+        ProjectUsage { size_bytes, volume_count: 1, snapshot_count: 0 },
+    )
 }
 
 pub fn create_restoring_volume(
@@ -134,7 +150,7 @@ pub fn validate_new_volume(
     id: VolumeId,
     name: &str,
 ) -> Result<(), ApiError> {
-    validate_name("volume", name)?;
+    validate_full_name("volume", name)?;
     if cluster.volumes.volume_ids.contains_key(name) || cluster.volumes.contains_key(&id) {
         return Err(ErrorCode::AlreadyExists
             .with_message(format!("volume {name} already exists; choose another name")));
@@ -274,6 +290,8 @@ fn change_settings(
     let min_replica_count = request.min_replica_count.unwrap_or(record.min_replica_count);
     validate_min_replica_count(min_replica_count, replica_count)?;
     let labels = merge_labels(cluster, &record.labels, &request.labels)?;
+    let growth = ProjectUsage { size_bytes: size_bytes - record.size_bytes, ..Default::default() };
+    projects::require_quota(cluster, &record.name, growth)?;
     cluster.placement.require_resize_capacity(
         &cluster.disks,
         record,
@@ -315,7 +333,7 @@ fn delete_volume(cluster: &mut Cluster, now: Instant, id: VolumeId) -> Result<()
     {
         return Err(ErrorCode::FailedPrecondition.with_message(format!(
             "volume {name} is being cloned to {}; wait for the clone, or delete it first",
-            clone.record.name
+            describe_other_volume(name, &clone.record.name)
         )));
     }
     // An unfinished clone may have stores on any disk of its source.
@@ -330,6 +348,11 @@ fn delete_volume(cluster: &mut Cluster, now: Instant, id: VolumeId) -> Result<()
     disks.into_iter().for_each(|disk| tombstones::create_tombstone(cluster, now, disk, id, cause));
     unused_base.into_iter().for_each(|base| images::delete_base_if_unused(cluster, now, base));
     Ok(())
+}
+
+/// For a message about the volume `name`, whose reader may not know of another project's volume.
+pub(super) fn describe_other_volume<'a>(name: &str, other_name: &'a str) -> &'a str {
+    if get_project(name) == get_project(other_name) { other_name } else { "another project" }
 }
 
 /// An empty value in `changes` removes its label.

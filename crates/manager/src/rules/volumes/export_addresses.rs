@@ -33,7 +33,7 @@ impl Volumes {
                     return Err(ErrorCode::FailedPrecondition.with_message(format!(
                         "{} cannot listen on {address}, which is already in use by the export of {}; \
                          detach that, or pass another --listen",
-                        spec.name, other.name
+                        spec.name, super::commands::describe_other_volume(&spec.name, &other.name)
                     )));
                 }
             }

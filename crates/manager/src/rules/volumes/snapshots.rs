@@ -3,7 +3,7 @@
 
 use std::time::Instant;
 
-use pipevol_api::{ApiError, ErrorCode, SnapshotInfo, validate_name};
+use pipevol_api::{ApiError, ErrorCode, ProjectUsage, SnapshotInfo, validate_name};
 use pipevol_protocol::CatalogChange::{CreateSnapshot, DeleteSnapshot, Revert};
 use pipevol_protocol::{
     CatalogChange, Epoch, Intent, IntentAction, IntentId, MAX_SNAPSHOT_COUNT, Membership,
@@ -18,7 +18,7 @@ use super::{notify_controller, reconfigure_volume, remove_volume, update_volume}
 use crate::rules::cluster::Cluster;
 use crate::rules::commands::{Outcome, SnapshotAction, VolumeAction};
 use crate::rules::records::{DeletionCause, SnapshotRecord, VolumeRecord};
-use crate::rules::{images, tombstones};
+use crate::rules::{images, projects, tombstones};
 
 const MAX_PENDING_INTENTS: usize = 64;
 /// Bounds [`VolumeRecord::refused_reverts`]. Every pending intent can be one.
@@ -440,6 +440,11 @@ pub fn validate_new_snapshot(
         )));
     }
     images::require_user_volume(record, "take a snapshot of")?;
+    projects::require_quota(
+        cluster,
+        &record.name,
+        ProjectUsage { snapshot_count: 1, ..Default::default() },
+    )?;
     require_intent_capacity(cluster, now, id, 1)
 }
 

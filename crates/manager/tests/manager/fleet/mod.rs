@@ -347,7 +347,8 @@ impl Fleet {
                 let count = usize::from(volume.replica_count);
                 assert_eq!(found, (VolumeState::Healthy, count, count), "{volume:#?}");
             }
-            next_query = page.next_after.map(|name| PageQuery { after: Some(name), limit: None });
+            next_query =
+                page.next_after.map(|name| PageQuery { after: Some(name), ..Default::default() });
         }
     }
 }

@@ -82,7 +82,11 @@ fn creation_is_idempotent_and_refuses_what_the_specification_lists() {
             InvalidArgument,
             "vfat",
         ),
-        (with_parameters("new", &[("replica", "2")]), InvalidArgument, "expected replicas"),
+        (
+            with_parameters("new", &[("replica", "2")]),
+            InvalidArgument,
+            "expected project, replicas",
+        ),
         (with_parameters("new", &[("replicas", "0")]), InvalidArgument, "replica count"),
         (with_parameters("new", &[("image", "absent")]), NotFound, "absent"),
         (with_parameters("new", &[("replicas", "4")]), ResourceExhausted, ""),
@@ -499,4 +503,29 @@ fn plugin_credential_lists_only_the_attachments_of_its_node_until_that_is_remove
             ErrorCode::Unauthenticated
         );
     }
+}
+
+#[test]
+fn storage_class_creates_volumes_within_the_quota_of_its_project() {
+    let cluster = TestCluster::start();
+    let plugin = Plugin::start(&cluster);
+    cluster.run_command("project create acme --max-volumes 2");
+    cluster.run_command("volume create manual --size 1M --project acme");
+    let create = |name| {
+        let parameters = [("project".into(), "acme".into())].into();
+        call!(
+            plugin,
+            controller
+                .create_volume(CreateVolumeRequest { parameters, ..build_creation(name, MIB) })
+        )
+    };
+    assert_eq!([(); 2].map(|()| create("db").unwrap().volume.unwrap().volume_id), ["acme:db"; 2]);
+    assert_error(create("log"), ResourceExhausted, "--max-volumes");
+    call_twice!(plugin, controller.create_snapshot(build_snapshot_creation("acme:db", "old")));
+    call_twice!(
+        plugin,
+        controller.controller_publish_volume(build_publication("acme:db", "controller-1"))
+    );
+    call!(plugin, controller.delete_volume(build_volume_request("manual"))).unwrap();
+    cluster.run_command("volume show manual");
 }

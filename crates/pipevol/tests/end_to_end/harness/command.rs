@@ -14,7 +14,10 @@ use super::{EXECUTABLE, WAIT_TIMEOUT, assert_contains, wait_until};
 pub fn build_command(program: &str, arguments: &str) -> Command {
     let mut command = Command::new("timeout");
     command.args(["--foreground", "--verbose", &WAIT_TIMEOUT.as_secs().to_string(), program]);
-    command.args(arguments.split_whitespace()).env_remove("PIPEVOL_CONFIG");
+    command
+        .args(arguments.split_whitespace())
+        .env_remove("PIPEVOL_CONFIG")
+        .env_remove("PIPEVOL_TOKEN");
     command
 }
 
