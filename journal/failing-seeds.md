@@ -24,8 +24,9 @@ commit; a later commit may give the seed another schedule. Models diagnosed them
 | 36a77b4 | 200,000 | 2 | An `EIO` after a crash of every process and a recovery (684855456174), whose outline is that of the unreadable write, and a [disk that stayed full](#a-replaced-disk-that-stayed-full) (684855449552) |
 | 3baa031 | 200,000 from 987381342878 | 4 | All follow a [recovery that accepted a loss](#four-seeds-after-a-lossy-recovery). Three are fixed. |
 | f90d4597 | 200,000 from 525453177761 | 5 | [Five seeds](#five-seeds-of-f90d4597), of which one returns old data after four faults |
+| 21bba553 | 20,000 from 516488381896 | 1 | The simulated operator never ran `metadata recover`, because it was waiting for a migration's commit (516488398581). It now runs that first, and then repeats the commit. |
 
-Four open bugs can still fail a seed: that unreadable write, the two members with damaged last writes, and the two that f90d4597's seeds found. So can the false report that follows.
+Two open bugs can still fail a seed: that unreadable write, if a controller also restarts, and the two members with damaged last writes. So can the false report that follows.
 The replays of the six seeds of 643f3c7 and d259a13 show each cause, so none of those verdicts is only probable.
 
 ## An assignment that outlasts its fault

@@ -366,3 +366,28 @@ that spreads for its load, or old metadata beside a learner, a migration or a re
 | After the source of a migration fails, an unanswered write runs again, so it can take effect twice. The guarantees said that every block is linearizable. | They now name this case, and the same one of vhost-user-blk. The episode overlaps only abandoned writes there. |
 | `lose_members_beside_a_learner` first required every read to fail once the members were dead, and reported a violation in 2 of 2 runs. | The check's mistake. The learner had caught up from its controller and joined, as documented, and its data was right. Only a new controller must now refuse it. |
 | With a grace period of 1 s, a drain's target counted as failed while the cut-off controller was not yet down, and `node drain` reported the drain as blocked. | The drain continues by itself, as that message says. The episode now waits for its result instead of the command. |
+
+## The remaining mechanisms of 0.6.0
+
+Another model that wrote none of the product's mechanisms [read the last episodes again](second-reading-promises.md), and listed what the documents promise about those that had no episode, or were added later.
+
+| Mechanism | Promise | Episodes |
+|---|---|---|
+| Paused rebuilds | A move that yields to urgent rebuilds resumes from its cursor, and misses no write or snapshot | `pause_moves_for_urgent_rebuilds` |
+| `node evacuate` | Once it returns, no old export serves, and each new one has every acknowledged write. A repetition completes it. | `evacuate_busy_node`, `evacuate_beside_repair_owner` |
+| The repair owner | The volume returns with its node's first report, also during the copy and from a repair owner that is cut off | `interrupt_repair_owner` |
+| Backups to S3 | A job repeats failed requests, also those that have taken effect | `interrupt_backups_to_s3` |
+| Schedules with a target | The last N complete runs exist at every time, without a second backup. Each restores to one instant. Nothing else is deleted. | `interrupt_scheduled_backups` |
+| Repeated forwarded writes | No client sees a write take effect twice. Only if both hosts write the same blocks may a write fail. | `fail_source_of_migration`, which now overlaps its writes, and `overwrite_repeated_writes` |
+| The release | It fences the old export. It acknowledges lost unflushed writes with an event, and no salvage or lossy recovery. A late one changes nothing. | `release_lost_node`, `release_after_power_loss`, `release_after_lost_flush` |
+| Export ids | An id survives restarts, handovers and recoveries, and never serves again after another | `follow_export_ids` |
+| A controller that is cut off | It keeps two copies for half of the I/O timeout, and then continues without an error | `cut_off_controller_briefly`, `cut_off_controller_for_long` |
+| Merged batches, paired writes, the spool | They delay writes, and change no guarantee | `spool_backlog_of_a_learner`, `pair_writes_of_light_volumes`, `fail_nodes_at_saturation` |
+
+### Findings
+
+| Finding | Outcome |
+|---|---|
+| A release after a power loss left no event if the next takeover ran on another host. | [Fixed](bugs/release-leaves-no-event.md), with the simulator's gap that had hidden it |
+| A second cut, 1 s after the first had healed, left one copy after 7 s instead of 15 s. | That is [by design](suspect-controller.md#details), but the manual did not say so, and now does. The episode was relaxed: of its second cut it requires only that no request fails. |
+| `follow_export_ids` first required a new id from a forced attach that changes nothing. | The check's mistake. Each of its forced attaches now moves the volume. |

@@ -7,6 +7,10 @@ from .cluster import FaultCluster
 LOG_TEXTS = {
     "channel": "a channel has joined",
     "subtasks of a link": "a link starts to offload",
+    "merged batches": "shard starts to merge batches",
+    "paired writes": "connection starts to pair writes",
+    "spooled backlog": "backlog has no spool page",
+    "deferred eviction": "other controllers reach its removed member",
     "paused rebuild": "rebuild is paused for a more urgent one",
     "handover": "step=Stop",
     "cancelled handover": "handover is cancelled",

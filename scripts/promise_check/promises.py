@@ -28,6 +28,7 @@ class Promise(enum.Enum):
     RELEASE = "A release fences the old export, and acknowledges no loss but that of unflushed writes."
     EXPORT_IDS = "An export keeps its id through every restart, and no id serves again after another."
     PAUSED_REBUILDS = "A rebuild that was paused for a more urgent one resumes, and misses no change."
+    SUSPECT_CONTROLLER = "A controller that is cut off waits before it continues with one copy."
     MIXED_VERSIONS = "Every promise holds beside nodes of the previous release, in any upgrade order."
     MIN_REPLICAS = "No write is acknowledged with fewer members than `--min-replicas`."
     LOCAL_DAMAGE = "Damage loses no block that has an intact copy, and no intact copy is erased."

@@ -60,6 +60,9 @@ impl BatchMerger {
             self.block_count += data.block_count();
             let previous = self.last_write.replace((requester.client, requester.request));
             if previous.is_some_and(|(client, _)| client != requester.client) {
+                if self.shared_until < now {
+                    tracing::debug!("shard starts to merge batches");
+                }
                 self.shared_until = now + SHARED_PERIOD;
             }
         } else {

@@ -154,6 +154,17 @@ impl AdminClient {
         self.requests.push_back(request);
     }
 
+    /// A migration's commit waits for the end of recovery mode, so `request` precedes it. It is then repeated.
+    pub fn queue_recovery(&mut self, request: AdminRequest) {
+        if let Some(AdminRequest::Volume(_, VolumeAction::CommitMigration)) = self.requests.front()
+        {
+            self.attempt = None;
+            self.requests.push_front(request);
+        } else {
+            self.queue_request(request);
+        }
+    }
+
     pub fn iter_requests(&self) -> impl Iterator<Item = &AdminRequest> {
         self.requests.iter()
     }

@@ -28,6 +28,7 @@ from . import (
     space,
     staging,
     store_metadata,
+    suspect_controllers,
     upgrades,
 )
 
@@ -59,5 +60,6 @@ __all__ = [
     "space",
     "staging",
     "store_metadata",
+    "suspect_controllers",
     "upgrades",
 ]

@@ -45,6 +45,9 @@ fn serve_requests(requests: &Receiver<Request>) {
         })
     };
     while let Ok(request) = receive_request() {
+        if lock_mutex(&READY_PAGES).is_empty() {
+            tracing::debug!("a connection's backlog has no spool page");
+        }
         let page = match request {
             Request::Refill => is_short().then(map_page).flatten(),
             Request::Release(page) => is_short().then_some(page),

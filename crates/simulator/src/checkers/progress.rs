@@ -51,7 +51,7 @@ pub(crate) fn wait_with_salvage(
         } else if simulation.may_salvage && is_recovering(simulation) == Some(true) {
             let accepts_losses = recovery_count > 0;
             simulation.cluster.get_checkers().metadata.has_every_report = true;
-            simulation.operator.queue_request(AdminRequest::RecoverMetadata { accepts_losses });
+            simulation.operator.queue_recovery(AdminRequest::RecoverMetadata { accepts_losses });
             recovery_count += 1;
         } else if simulation.may_salvage {
             for volume in list_salvage_candidates(simulation) {

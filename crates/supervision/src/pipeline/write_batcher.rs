@@ -90,6 +90,9 @@ impl WriteBatcher {
 
     #[inline]
     pub fn set_pairing(&mut self, is_enabled: bool) {
+        if is_enabled && !self.pairing.is_enabled {
+            tracing::debug!("connection starts to pair writes");
+        }
         self.pairing.is_enabled = is_enabled;
     }
 
