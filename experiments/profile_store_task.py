@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Samples the replicas' store tasks with perf, and attributes their time and their saturated windows.
 
-Run it as the `--command` of measure_event_loops.py, with one shard and a binary that was built with
+Run it as the `--command` of measure_event_loops.py, with a binary that was built with
 `RUSTFLAGS="-C force-frame-pointers=yes"`. See journal/store-task.md.
 """
 
@@ -15,6 +15,7 @@ from collections.abc import Iterator
 SAMPLE_PERIOD_US = 50
 WINDOW_US = 2000
 SATURATED_SHARE = 0.9
+NAME_LENGTH = 28
 # The first pattern that matches any frame of a sample names its part.
 PARTS = {
     "checkpoint": r"checkpoint|maintenance::run|index::object|index::reader",
@@ -32,13 +33,13 @@ PARTS = {
 }
 
 
-def iter_samples(text: str) -> Iterator[tuple[int, int, list[str]]]:
-    """Yields the process, the time in microseconds and the frames, from the innermost."""
+def iter_samples(text: str) -> Iterator[tuple[str, int, list[str]]]:
+    """Yields the thread as `pid/tid`, the time in microseconds and the frames, from the innermost."""
     for sample in text.strip().split("\n\n"):
         header, *frames = sample.splitlines()
-        pid, seconds = header.rstrip(": ").split()
+        thread, seconds = header.rstrip(": ").split()
         yield (
-            int(pid),
+            thread,
             int(float(seconds) * 1e6),
             [frame.split(None, 1)[1] for frame in frames],
         )
@@ -68,25 +69,25 @@ def main() -> None:
             subprocess.run(command.split(), check=False).returncode == 0
             for _ in range(5)
         )
-        command = f"perf script -i {directory}/data -F pid,time,ip,sym --no-inline"
+        command = f"perf script -i {directory}/data -F pid,tid,time,ip,sym --no-inline"
         text = subprocess.run(
             command.split(), check=True, capture_output=True, text=True
         ).stdout
-    windows: dict[tuple[int, int], Counter[str]] = defaultdict(Counter)
+    windows: dict[tuple[str, int], Counter[str]] = defaultdict(Counter)
     functions: Counter[str] = Counter()
     elsewhere: Counter[str] = Counter()
-    for pid, time_us, frames in iter_samples(text):
+    for thread, time_us, frames in iter_samples(text):
         stack = "\n".join(frames)
         if options.task in stack:
             part = next(
                 name for name, pattern in PARTS.items() if re.search(pattern, stack)
             )
-            windows[pid, time_us // WINDOW_US][part] += 1
-            own_frames = [frame[-70:] for frame in frames[1:] if "pipevol" in frame]
-            functions[f"{part}: {frames[0][-70:]} < {''.join(own_frames[:1])}"] += 1
+            windows[thread, time_us // WINDOW_US][part] += 1
+            own_frames = [frame[-NAME_LENGTH:] for frame in frames[1:] if "pipevol" in frame]
+            functions[f"{part[:5]} {frames[0][-NAME_LENGTH:]} < {''.join(own_frames[:1])}"] += 1
         elif match := re.search(r"WriteTask|JournalTask|LinkTask", stack):
             elsewhere[match[0]] += 1
-    replica_count = len({pid for pid, _ in windows})
+    replica_count = len({thread.split("/")[0] for thread, _ in windows})
     scale = SAMPLE_PERIOD_US / (replica_count * options.rate * options.duration)
     totals: Counter[str] = sum(windows.values(), Counter())
     limit = SATURATED_SHARE * WINDOW_US / SAMPLE_PERIOD_US
