@@ -20,6 +20,7 @@ use crate::space::defragmenter::Defragmenter;
 use crate::space::monitor::{Pressure, SpaceMonitor};
 use crate::space::pages::PageAllocator;
 use crate::space::policy::SpacePolicy;
+use crate::space::reserve::count_lookahead_slots;
 use crate::space::retries::SpaceRetries;
 use crate::space::slots::SlotAllocator;
 use crate::superblock::SuperblockWriter;
@@ -212,7 +213,8 @@ impl Context {
     pub fn evaluate_space_policy<T>(&self, decide: impl FnOnce(&SpacePolicy) -> T) -> T {
         let is_space_low = self.get_pressure() >= Pressure::Low;
         let loan_slots = self.space.borrow().get_loan_slots();
-        decide(&SpacePolicy::new(&self.slots.borrow(), &self.tuning, is_space_low, loan_slots))
+        let (lookahead_count, slots) = (count_lookahead_slots(self), self.slots.borrow());
+        decide(&SpacePolicy::new(&slots, &self.tuning, is_space_low, loan_slots, lookahead_count))
     }
 
     /// Charges the store's growth to the disk's budget. Returns the bytes that client writes may still take.

@@ -13,10 +13,12 @@ use crate::space::monitor::Pressure;
 use crate::space::release::{
     observe_files, release_index_pages, release_segment, remove_empty_segments,
 };
-use crate::space::reserve::release_slot_reserve;
+use crate::space::reserve::{count_recent_blocks, release_slot_reserve};
 
 /// While a checkpoint is stalled, the active memtable may grow to this multiple of its usual size.
 const STALL_FACTOR: u64 = 8;
+/// Above the size of an entry, so that a store's recent blocks fit a memtable with a margin.
+const BYTES_PER_RECENT_BLOCK: u64 = 64;
 
 /// Maintenance that is waiting for the next round.
 #[derive(Default)]
@@ -80,13 +82,23 @@ pub fn get_memtable_level(context: &Context) -> MemtableLevel {
             || active.get_range_count() >= factor as usize * tuning.memtable_range_count
             || log_bytes >= factor * tuning.log_bytes
     };
-    if !exceeds(get_entry_limit(context), limit_bytes / 4 * 3, 1) {
+    let load_bytes = compute_load_bytes(context);
+    // A falling load starts a checkpoint, but stops no write.
+    active.peak_load_bytes.update(|peak_bytes| peak_bytes.max(load_bytes));
+    let full_bytes = limit_bytes.max(active.peak_load_bytes.get());
+    if !exceeds(get_entry_limit(context), (limit_bytes / 4 * 3).max(load_bytes / 2), 1) {
         MemtableLevel::Normal
-    } else if exceeds(tuning.max_memtable_entries, limit_bytes, STALL_FACTOR) {
+    } else if exceeds(tuning.max_memtable_entries, full_bytes, STALL_FACTOR) {
         MemtableLevel::Full
     } else {
         MemtableLevel::NeedsCheckpoint
     }
+}
+
+/// The memory that a memtable may take, whatever the store's share of the budget. A checkpoint waits for the
+/// disk, so the memtable must cover as long a stall as the staging ring does. See `journal/large-volumes.md`.
+fn compute_load_bytes(context: &Context) -> u64 {
+    count_recent_blocks(context).min(context.log.borrow().ring_block_count) * BYTES_PER_RECENT_BLOCK
 }
 
 /// Each entry holds a replaced slot back until the checkpoint, so the limit follows the data.
@@ -268,7 +280,8 @@ async fn release_next_segment(context: &Context) -> Result<()> {
     if context.maintenance.borrow().release_slot_count == 0 {
         return Ok(());
     }
-    match context.evaluate_space_policy(|policy| policy.select_release()) {
+    let is_idle = is_store_idle(context);
+    match context.evaluate_space_policy(|policy| policy.select_release(is_idle)) {
         Some(number) => {
             let released_count = release_segment(context, number).await?.into();
             let slot_count = &mut context.maintenance.borrow_mut().release_slot_count;

@@ -434,10 +434,9 @@ impl Store {
             });
         }
         if !context.is_running(Job::Prefetch)
-            && context.slots.borrow_mut().poll_selection_due(&context.tuning)
             && let lookahead_count = count_lookahead_slots(context)
-            && let Some(number) =
-                context.evaluate_space_policy(|policy| policy.select_segment(lookahead_count))
+            && context.slots.borrow_mut().poll_selection_due(lookahead_count, &context.tuning)
+            && let Some(number) = context.evaluate_space_policy(|policy| policy.select_segment())
         {
             self.spawn_job(Job::Prefetch, async move |context| {
                 prefetch_segment(context, number).await

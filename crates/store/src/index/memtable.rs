@@ -1,7 +1,7 @@
 //! The changes since a checkpoint started. A memtable only grows, so a reader pins an exact cut
 //! by remembering its lengths.
 
-use std::cell::{Ref, RefCell};
+use std::cell::{Cell, Ref, RefCell};
 use std::collections::BTreeSet;
 use std::hint::black_box;
 use std::ops::Range;
@@ -65,6 +65,8 @@ pub struct Memtable {
     pub garbage: Garbage,
     pub trimmed_blocks: u64,
     pub sweep: Option<SweepScope>,
+    /// The most memory that the store's load has allowed this memtable.
+    pub peak_load_bytes: Cell<u64>,
 }
 
 impl Memtable {
@@ -81,6 +83,7 @@ impl Memtable {
             garbage: Garbage::default(),
             trimmed_blocks: 0,
             sweep: None,
+            peak_load_bytes: Cell::new(0),
         }
     }
 

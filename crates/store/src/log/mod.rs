@@ -75,6 +75,8 @@ pub struct Log {
     pub staging: Option<(StagingRing, StoreId)>,
     /// Those of the writes that are not in a batch yet, in order.
     pub staged_copies: VecDeque<StagedCopy>,
+    /// The size of the staging ring at the last batch.
+    pub ring_block_count: u64,
     pub writeback: Writeback,
     backlog_limit: BacklogLimit,
     /// The checksum of the last sealed record.
@@ -281,6 +283,7 @@ impl Log {
             return;
         }
         let share = self.staging.as_ref().map(|(ring, _)| ring.get_share()).unwrap_or_default();
+        self.ring_block_count = share.total_blocks;
         let short_blocks = share.equal_blocks.min(context.tuning.short_backlog_blocks);
         if self.writeback.queued_block_count > short_blocks {
             // The share can be smaller than a group, which would leave the batch waiting for the timer.

@@ -11,6 +11,8 @@ use crate::StoreTuning;
 const MAX_OVERHEAD_PERCENT: u64 = 24;
 /// A segment with this share of free slots has runs long enough to prefer it to growth.
 const REUSE_PERMILLE: u32 = 750;
+/// A segment with holes is punched again once this fraction of its resident slots is spare.
+const RETIRED_SPARE_DIVISOR: u32 = 8;
 
 fn to_permille(count: u32, segment: &Segment) -> u32 {
     count * 1000 / segment.length.max(1)
@@ -30,6 +32,8 @@ pub struct SpacePolicy<'a> {
     /// The host is short of space, so the store keeps no spare slots for speed.
     is_space_low: bool,
     loan: LoanSlots,
+    /// The slots that are allocated ahead. They count toward a loan.
+    lookahead_count: u64,
     /// Totals of the segments that are not shared.
     resident_count: u64,
     live_count: u64,
@@ -41,6 +45,7 @@ impl<'a> SpacePolicy<'a> {
         tuning: &'a StoreTuning,
         is_space_low: bool,
         loan: LoanSlots,
+        lookahead_count: u64,
     ) -> Self {
         let (mut resident_count, mut used_count) = (0, 0);
         for segment in slots.segments.iter().filter(|segment| !segment.is_shared) {
@@ -48,25 +53,35 @@ impl<'a> SpacePolicy<'a> {
             used_count += u64::from(segment.committed.used_count);
         }
         let live_count = used_count.saturating_sub(slots.delta_count);
-        Self { slots, tuning, is_space_low, loan, resident_count, live_count }
+        Self { slots, tuning, is_space_low, loan, lookahead_count, resident_count, live_count }
     }
 
-    /// The next segment to refill, or `None` to append. The `lookahead_count` slots that are allocated
-    /// ahead count toward a loan.
-    pub fn select_segment(&self, lookahead_count: u64) -> Option<usize> {
+    /// The next segment to refill, or `None` to append.
+    pub fn select_segment(&self) -> Option<usize> {
         let needs_long_gaps = self.needs_long_gaps();
+        // The holes of such a segment would only have to be punched again, so it drains instead.
+        let max_hole_count = self.get_busy_limit().saturating_sub(self.resident_count);
+        let is_retired = |segment: &Segment| {
+            !self.is_space_low && u64::from(segment.get_hole_count()) > max_hole_count
+        };
         let find_best = |get_permille: fn(&Segment) -> u32, min_permille| {
             self.iter_segments()
                 .filter(|(number, segment)| segment.is_writable() && !self.slots.is_open(*number))
                 .filter(|(_, segment)| !(needs_long_gaps && segment.has_short_gaps))
+                .filter(|(_, segment)| !is_retired(segment))
                 .map(|(number, segment)| (get_permille(segment), Reverse(number)))
                 .max()
                 .filter(|best| best.0 >= min_permille)
                 .map(|best| best.1.0)
         };
-        let borrowed_limit = self.get_limit(self.loan.growth.small).saturating_sub(lookahead_count);
+        let borrowed_limit =
+            self.get_limit(self.loan.growth.small).saturating_sub(self.lookahead_count);
         let limit = borrowed_limit.max(self.get_limit(0)) + self.count_reserve_slots();
-        if self.is_space_low || self.resident_count >= limit {
+        let retired_spare_count: u64 = (self.iter_segments())
+            .filter(|(_, segment)| !segment.is_shared && is_retired(segment))
+            .map(|(_, segment)| u64::from(segment.get_spare_count()))
+            .sum();
+        if self.is_space_low || self.resident_count >= limit + retired_spare_count {
             return find_best(get_spare_permille, 10);
         }
         find_best(get_spare_permille, REUSE_PERMILLE)
@@ -91,23 +106,27 @@ impl<'a> SpacePolicy<'a> {
         if is_idle && self.is_space_low {
             return self.resident_count;
         }
-        let reserve = if is_idle { 0 } else { 2 * self.tuning.spare_slots };
         let min_deleted_count = if is_idle { 0 } else { self.tuning.min_segment_slots / 8 };
-        let limit =
-            self.get_limit(self.loan.kept.small) + self.loan.kept.large.min(self.live_count);
+        let limit = if is_idle { self.get_idle_limit() } else { self.get_busy_limit() };
         // A busy store whose loan covers the deleted slots is about to overwrite them.
         let deleted_count = Some(self.slots.deleted_count)
             .filter(|count| is_idle || *count > self.loan.kept.small)
             .filter(|count| *count >= min_deleted_count.into());
-        let excess_count = self.resident_count.saturating_sub(limit + reserve);
+        let excess_count = self.resident_count.saturating_sub(limit);
         excess_count.max(deleted_count.unwrap_or(0))
     }
 
-    /// The segment whose spare slots are released with the fewest holes for each slot.
-    pub fn select_release(&self) -> Option<usize> {
+    /// The segment whose spare slots are released with the fewest holes for each slot. A busy store
+    /// prefers one that has holes already, so that it keeps the others whole.
+    pub fn select_release(&self, is_idle: bool) -> Option<usize> {
+        let is_preferred = |segment: &Segment| {
+            !is_idle
+                && segment.get_hole_count() > 0
+                && segment.get_spare_count() >= segment.resident_count / RETIRED_SPARE_DIVISOR
+        };
         self.iter_segments()
             .filter(|(_, segment)| segment.is_writable() && segment.get_spare_count() > 0)
-            .max_by_key(|(_, segment)| get_spare_permille(segment))
+            .max_by_key(|(_, segment)| (is_preferred(segment), get_spare_permille(segment)))
             .map(|(number, _)| number)
     }
 
@@ -137,6 +156,17 @@ impl<'a> SpacePolicy<'a> {
 
     fn count_reserve_slots(&self) -> u64 {
         self.tuning.spare_slots.min(self.live_count)
+    }
+
+    /// The resident slots above which an idle store releases space.
+    fn get_idle_limit(&self) -> u64 {
+        self.get_limit(self.loan.kept.small) + self.loan.kept.large.min(self.live_count)
+    }
+
+    /// The same for a busy store. A slow checkpoint makes it use its lookahead, and so would the next one.
+    fn get_busy_limit(&self) -> u64 {
+        self.get_idle_limit().max(self.get_limit(0) + self.lookahead_count)
+            + 2 * self.tuning.spare_slots
     }
 
     fn get_limit(&self, loan_count: u64) -> u64 {

@@ -118,7 +118,10 @@ pub(super) async fn start_release(context: &Context, numbers: &[usize]) {
     context.slots.borrow_mut().close_unwritable_segments();
     context.scheduler.wait_until(|| !context.is_running(Job::SlotReserve)).await;
     context.space.borrow_mut().preallocated_bytes = 0;
-    numbers.iter().for_each(|number| context.slots.borrow_mut().segments[*number].allocated = 0..0);
+    for number in numbers {
+        let segment = &mut context.slots.borrow_mut().segments[*number];
+        (segment.allocated, segment.reserved_end) = (0..0, 0);
+    }
 }
 
 pub(super) fn build_punch(file: FileId, offsets: Range<u32>) -> DiskOperation {

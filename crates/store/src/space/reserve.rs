@@ -38,13 +38,17 @@ impl SlotReserve {
     }
 }
 
-/// The writes of one interval between space checks, as far as the disk has space to spare for them.
-pub fn count_lookahead_slots(context: &Context) -> u64 {
+/// The blocks that were written in the previous or the current interval between space checks, whichever are more.
+pub fn count_recent_blocks(context: &Context) -> u64 {
     let [previous, current] = context.slots.borrow().reserve.interval_starts;
-    let load_count = (current - previous).max(context.log.borrow().appended.block_count - current);
+    (current - previous).max(context.log.borrow().appended.block_count - current)
+}
+
+/// The recent blocks, as far as the disk has space to spare for as many again.
+pub fn count_lookahead_slots(context: &Context) -> u64 {
     let free_count = context.space.borrow().count_spare_bytes(&context.tuning) / SLOT_BYTES;
     let data_count = context.contents.borrow().indexed_blocks;
-    load_count
+    count_recent_blocks(context)
         .min(data_count / DATA_DIVISOR)
         .min(free_count / FREE_SPACE_DIVISOR)
         .min(context.tuning.max_lookahead_slots)
@@ -97,7 +101,7 @@ pub async fn release_slot_reserve(context: &Context) -> Result<()> {
     for number in 0..segment_count {
         let get_reserved = || {
             let segment = &context.slots.borrow().segments[number];
-            Some(segment.length..segment.allocated.end).filter(|_| segment.is_writable())
+            Some(segment.length..segment.reserved_end).filter(|_| segment.is_writable())
         };
         let Some(offsets) = get_reserved().filter(|offsets| !offsets.is_empty()) else { continue };
         start_release(context, &[number]).await;

@@ -18,7 +18,11 @@ use crate::index::reader::{ObjectError, ObjectReader, ReadPolicy};
 use crate::slot::{MAX_FILE_COUNT, MAX_FILE_SLOTS, SLOT_BYTES, Slot};
 use crate::{Result, StoreTuning};
 
-const MAX_OPEN_SEGMENTS: usize = 3;
+const MAX_OPEN_SEGMENTS: usize = 8;
+/// The open segments have this fraction of the lookahead, so that their space is allocated before their first write.
+const OPEN_LOOKAHEAD_DIVISOR: u64 = 16;
+/// Bounds one request for host space, for which the next writes may be waiting. On tmpfs it takes as long as a write.
+const RESERVES_PER_ALLOCATION: u32 = 4;
 /// A store with a backlog skips the gaps below the first of these that leaves most of the free space.
 const BACKLOG_GAP_LENGTHS: [u32; 3] = [16, 8, 4];
 /// The segment numbers that are kept for the writes in flight once a store reports itself full.
@@ -48,6 +52,8 @@ pub struct Segment {
     pub resident_count: u32,
     /// Slots that are known to have host space. They may extend beyond `length`.
     pub allocated: Range<u32>,
+    /// The end of all requests for host space since the last release. The file may be this long.
+    pub reserved_end: u32,
     /// The file has other links, so it is read-only.
     pub is_shared: bool,
     /// A sweep is moving the segment's blocks to other segments.
@@ -73,6 +79,11 @@ impl Segment {
     /// The free slots that occupy host space.
     pub fn get_spare_count(&self) -> u32 {
         self.resident_count.saturating_sub(self.get_busy_count())
+    }
+
+    /// The slots without host space. Opening the segment allocates all of them.
+    pub fn get_hole_count(&self) -> u32 {
+        self.length - self.resident_count
     }
 
     fn count_shared_slots(&self) -> u64 {
@@ -217,11 +228,13 @@ impl SlotAllocator {
             if !segment.is_allocated(&(offsets.start..find_end(needed_count))) {
                 let is_started = segment.allocated.contains(&offsets.start);
                 let start = if is_started { segment.allocated.end } else { offsets.start };
-                break (number, start..find_end(needed_count + extra_count));
+                let max_end = start + RESERVES_PER_ALLOCATION * tuning.max_reserve_slots as u32;
+                break (number, start..find_end(needed_count + extra_count).min(max_end));
             }
             needed_count = needed_count.saturating_sub(free_count);
         };
-        self.extend_segment(number, 0);
+        let segment = self.extend_segment(number, 0);
+        segment.reserved_end = segment.reserved_end.max(offsets.end);
         Some((number, offsets))
     }
 
@@ -258,10 +271,14 @@ impl SlotAllocator {
     pub fn observe_file(&mut self, info: &FileInfo) {
         let number = info.file.number as usize;
         let to_slots = |bytes: u64| bytes.div_ceil(SLOT_BYTES).min(MAX_FILE_SLOTS.into()) as u32;
-        let segment = self.extend_segment(number, to_slots(info.size_bytes).max(1));
-
-        let resident_count =
-            to_slots(info.allocated_bytes).max(segment.get_busy_count()).min(segment.length);
+        let (file_length, segment) = (to_slots(info.size_bytes), self.extend_segment(number, 0));
+        // As spare slots, the space that is allocated ahead would be released, and then allocated again.
+        let is_reserve = (1..=segment.reserved_end).contains(&file_length) && info.link_count == 1;
+        let segment = self.extend_segment(number, if is_reserve { 0 } else { file_length.max(1) });
+        let reserved_count = file_length.saturating_sub(segment.length);
+        let resident_count = (to_slots(info.allocated_bytes).saturating_sub(reserved_count))
+            .max(segment.get_busy_count())
+            .min(segment.length);
         self.set_resident_count(number, resident_count);
         self.set_shared(number, info.link_count > 1);
     }
@@ -300,13 +317,15 @@ impl SlotAllocator {
     }
 
     /// Whether to look for another segment to open. The search is linear, so it is rate-limited.
-    pub fn poll_selection_due(&mut self, tuning: &StoreTuning) -> bool {
+    pub fn poll_selection_due(&mut self, lookahead_count: u64, tuning: &StoreTuning) -> bool {
         if self.selection_countdown > 0 {
             return false;
         }
         self.selection_countdown = tuning.min_segment_slots / 8;
         let free_count: u32 = self.open.iter().map(|open| open.free_count).sum();
-        self.open.len() < MAX_OPEN_SEGMENTS && free_count < tuning.min_segment_slots / 4
+        let min_count = (lookahead_count / OPEN_LOOKAHEAD_DIVISOR) as u32;
+        self.open.len() < MAX_OPEN_SEGMENTS
+            && free_count < min_count.max(tuning.min_segment_slots / 4)
     }
 
     pub fn is_open(&self, number: usize) -> bool {

@@ -9,6 +9,7 @@ const DRAIN_DIVISOR: u64 = 8;
 
 #[derive(Clone, Copy, Default)]
 pub struct RingShare {
+    pub total_blocks: u64,
     /// A store's part of half the ring. The other half is for headers, and for the writes whose acknowledgement waits.
     pub equal_blocks: u64,
     /// The ring has more free chunks than its headroom.

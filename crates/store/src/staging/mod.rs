@@ -313,6 +313,7 @@ impl StagingRing {
     pub(crate) fn get_share(&self) -> RingShare {
         let state = self.state.lock();
         RingShare {
+            total_blocks: state.arena.count_blocks() as u64,
             equal_blocks: (state.arena.count_blocks() / 2 / state.stores.len().max(1)) as u64,
             has_spare_chunks: state.has_spare_chunks(),
         }

@@ -10,6 +10,7 @@ use rand::{Rng, SeedableRng};
 use super::driver::*;
 use crate::disk::{DiskOperation, FileKind};
 use crate::memory_disk::MemoryDisk;
+use crate::staging::{CHUNK_BYTES, StagingRing};
 use crate::{IndexCache, StoreOptions, StoreTuning};
 
 const MIB: u64 = 1 << 20;
@@ -291,6 +292,49 @@ fn writes_continue_through_a_stalled_sync_and_the_reserve_returns() {
     driver.is_stalled = |_| false;
     driver.wait_until_idle();
     assert!(driver.disk.get_used_bytes() <= 80 * MIB);
+}
+
+/// Overwrites a store of 64 MiB once, at a quarter of its data for each space check. Returns the releases in its segments.
+fn overwrite_steadily(driver: &mut Driver) -> u64 {
+    driver.io_counts = Default::default();
+    for _ in 0..64 {
+        write_randomly(driver, 64 * MIB, MIB, |_| {});
+        driver.now += driver.options.tuning.space_check_interval / 16;
+    }
+    driver.io_counts[FileKind::Segment as usize].release_count
+}
+
+#[test]
+fn busy_store_shrinks_after_a_stall_and_then_releases_nothing() {
+    let tuning = StoreTuning {
+        spare_slots: 512,
+        min_segment_slots: 512,
+        max_reserve_slots: 128,
+        min_memtable_entries: 512,
+        ..StoreTuning::default()
+    };
+    let mut driver = open_filled(64 * MIB, build_options(tuning, 256 * MIB));
+    driver.set_available_bytes(100 * GIB);
+    driver.is_stalled = |operation| matches!(operation, DiskOperation::Sync { .. });
+    overwrite_steadily(&mut driver);
+    driver.is_stalled = |_| false;
+    let release_counts = [(); 12].map(|()| overwrite_steadily(&mut driver));
+    assert!(release_counts[0] > 0 && release_counts[8..] == [0; 4], "{release_counts:?}");
+    // 1.25 times the data, twice the spare slots, the lookahead both allocated and used, and the metadata.
+    assert!(driver.disk.get_used_bytes() <= (80 + 4 + 2 * 16 + 3) * MIB);
+}
+
+#[test]
+fn memtable_covers_a_stall_as_long_as_the_staging_ring_does_whatever_the_budget() {
+    let ring = StagingRing::open(vec![vec![0; CHUNK_BYTES]; 32], CHUNK_BYTES, DiskId(3));
+    let options = build_options(StoreTuning::default(), 0);
+    let mut driver = open_filled(64 * MIB, StoreOptions { staging_ring: Some(ring), ..options });
+    driver.is_stalled = |operation| matches!(operation, DiskOperation::Sync { .. });
+    // This checks that each write is held.
+    write_randomly(&mut driver, 64 * MIB, 48 * MIB, |_| {});
+    write_sequentially(&mut driver, 256 * MIB);
+    assert!(driver.store.get_progress().held < driver.store.get_state().position);
+    assert!(driver.options.cache.get_used_bytes() <= 2 * MIB + MIB / 8);
 }
 
 #[test]

@@ -90,6 +90,8 @@ pub struct IoCounts {
     pub read_bytes: u64,
     pub write_count: u64,
     pub written_bytes: u64,
+    /// Punched holes and removed files.
+    pub release_count: u64,
 }
 
 #[derive(Debug, Default, PartialEq)]
@@ -194,6 +196,9 @@ impl Driver {
         let (key, id, mut read_kind) = (request.key, request.id, None);
         match &request.operation {
             DiskOperation::Read { file, .. } => read_kind = Some(file.kind),
+            DiskOperation::PunchHole { file, .. } | DiskOperation::Remove { file } => {
+                self.io_counts[file.kind as usize].release_count += 1
+            }
             write @ (DiskOperation::Write { file, .. }
             | DiskOperation::WriteRuns { file, .. }
             | DiskOperation::WriteDurably { file, .. }) => {
