@@ -17,7 +17,7 @@ use crate::contents::FrozenState;
 use crate::context::{Context, Job};
 use crate::damage::increment_damage_count;
 use crate::index::lost::LostRanges;
-use crate::index::memtable::MemtableCut;
+use crate::index::memtable::{Memtable, MemtableCut};
 use crate::index::{Block, Index, Partition, StampedRange};
 use crate::log::commit::wait_for_running_commits;
 use crate::log::record::{LogOperation, LogPosition, get_log_files};
@@ -30,6 +30,8 @@ use crate::superblock::save_superblock;
 
 /// Merging several partitions at once hides the latency of the disk.
 const CONCURRENT_MERGES: usize = 8;
+/// The time to free an allocation that is not in the CPU's caches.
+const DROP_COST_NS: usize = 500;
 
 struct Checkpoint<'a> {
     context: &'a Context,
@@ -88,7 +90,7 @@ pub async fn run_checkpoint(context: &Context) -> Result<()> {
     }
     save_superblock(context).await?;
 
-    drop(frozen);
+    let FrozenState { memtable, .. } = frozen;
     let previous = context.contents.borrow_mut().replace_index(next.index);
     context.damage.borrow_mut().finish_checkpoint();
     // A commit may still have to sync a segment that becomes empty.
@@ -96,7 +98,17 @@ pub async fn run_checkpoint(context: &Context) -> Result<()> {
     let has_no_reader = || Rc::strong_count(&previous) == 1 && !context.is_running(Job::Prefetch);
     context.scheduler.wait_until(has_no_reader).await;
     free_unused_space(context);
+    drop_in_slices(context, previous, memtable).await;
     Ok(())
+}
+
+/// Those of a large store have thousands of allocations, which would take milliseconds to free at once.
+async fn drop_in_slices(context: &Context, index: Rc<Index>, memtable: Rc<RefCell<Memtable>>) {
+    let partitions = Rc::into_inner(index).into_iter().flat_map(|index| index.partitions);
+    let memtable_steps = Rc::into_inner(memtable).map(|cell| cell.into_inner().into_drop_steps());
+    for () in memtable_steps.into_iter().flatten().chain(partitions.map(drop)) {
+        context.scheduler.charge_work(DROP_COST_NS).await;
+    }
 }
 
 /// Lets the allocators reuse whatever the current index does not refer to.

@@ -26,6 +26,11 @@ impl<T> Arena<T> {
         self.length as usize * size_of::<T>()
     }
 
+    /// Each step frees one chunk.
+    pub fn into_drop_steps(self) -> impl Iterator<Item = ()> {
+        self.chunks.into_iter().map(drop)
+    }
+
     /// Returns the index of `value`.
     pub fn push(&mut self, value: T) -> u32 {
         let chunk_index = self.length as usize / Self::CHUNK_LENGTH;

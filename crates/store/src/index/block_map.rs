@@ -47,6 +47,11 @@ impl BlockMap {
         size_of_val(&*self.root) + self.leaves.get_memory_bytes()
     }
 
+    /// Each step frees one allocation.
+    pub fn into_drop_steps(self) -> impl Iterator<Item = ()> {
+        self.leaves.into_drop_steps()
+    }
+
     pub fn get_value(&self, block: Block) -> Option<u32> {
         let Leaf(items) = self.find_leaf(block);
         let item = items.get(find_item_index(items, block))?;

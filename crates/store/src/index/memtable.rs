@@ -111,6 +111,11 @@ impl Memtable {
             + size_of_val(&*self.garbage.slots)) as u64
     }
 
+    /// Each step frees one allocation.
+    pub fn into_drop_steps(self) -> impl Iterator<Item = ()> {
+        self.records.into_drop_steps().chain(self.latest.into_drop_steps())
+    }
+
     pub fn update_reservation(&mut self) {
         self.reservation.set_size(self.get_memory_bytes());
     }

@@ -17,7 +17,8 @@ use crate::stored::StoredChecksum;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ObjectRef {
-    pub pages: SmallVec<[Slot; 4]>,
+    /// The bitmap of the largest segment has five.
+    pub pages: SmallVec<[Slot; 6]>,
     /// The envelope's checksum, which tells the object from an earlier one in the same pages.
     #[serde(with = "StoredChecksum")]
     pub checksum: Checksum,
@@ -43,7 +44,7 @@ impl<'a> ObjectWriter<'a> {
         buffer.resize(buffer.len().next_multiple_of(BLOCK_SIZE), 0);
         let mut buffer = Bytes::from(buffer.into_boxed_slice());
         let payload = buffer.slice(payload_range);
-        let mut pages = SmallVec::<[Slot; 4]>::new();
+        let mut pages = SmallVec::new();
         while !buffer.is_empty() {
             let page = self.context.pages.borrow_mut().allocate_page(&self.context.tuning);
             self.batch.add_write(page, buffer.split_to(BLOCK_SIZE));

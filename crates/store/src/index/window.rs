@@ -20,6 +20,9 @@ use crate::context::Context;
 use crate::envelope::Structure;
 use crate::slot::Slot;
 
+/// A merge of deltas has two runs of similar density, and inserts entries where that of a base overwrites them.
+const DELTA_WINDOW_DIVISOR: usize = 3;
+
 #[derive(Default)]
 pub struct Window {
     /// Every version of the blocks below `end`, canonical or not, sorted by key.
@@ -277,7 +280,8 @@ impl<'a> Layers<'a> {
     /// Returns a bounded number of the pages in `range`, and shortens `range` to what they cover.
     fn select_pages(&self, run_index: usize, range: &mut Range<Block>) -> &[PageRef] {
         let pages = self.get_descriptor(run_index).unwrap_or_default().find_pages(range);
-        let limit = self.reader.context.tuning.window_pages;
+        let divisor = if self.has_base { 1 } else { DELTA_WINDOW_DIVISOR };
+        let limit = self.reader.context.tuning.window_pages.div_ceil(divisor);
         if pages.len() <= limit {
             return pages;
         }
