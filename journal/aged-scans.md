@@ -42,6 +42,26 @@ whole files: the test's store ends at 1.03 times its data, instead of 1.25 after
 Large writes use no allocator of their own, which would need a second reserve of host space. While most blocks come in large writes, the one allocator skips
 a segment whose free slots are mostly in gaps under 64 KiB. After a sequential overwrite of 128 MiB in the test, a scan takes under 1,000 requests instead of over 10,000.
 
+### Within twice the data
+
+That loan took a store to three times its data, where the design allows twice. One limit now covers both loans. A defragmentation that lacks the space for its next
+region first punches the emptiest segment, whose gaps are long by then. These are exact counts from `tests/bounds.rs`, for 128 MiB, which is 32,768 blocks:
+
+| Case | Up to three times | Up to twice |
+|---|---|---|
+| Defragmentation of a store at its full loan: data writes; holes punched and files removed | 265; 35 | 264; 6,933 |
+| A sequential overwrite of that store: data writes; peak space in MiB | 635; 367 | 8,461; 263 |
+| The same after its loan has ended, which takes ten minutes without small writes: data writes | Not counted | 3,671 |
+| The same on a disk that lends nothing: data writes | 26,190 | 26,190 |
+
+So a defragmentation pays one punch for five blocks, and has the same result. **A sequential overwrite within ten minutes of heavy random writes loses its empty extents,** and gets runs of 16 KiB.
+
+| Option for that overwrite | Judgement |
+|---|---|
+| Skip the gaps under 16, 8 or 4 slots, as a backlog does | 7,727 writes instead of 8,461. Not kept. |
+| Punch the emptiest segments meanwhile, and append | By the first row, 60,000 punches/s at the disk's rate. Not built. |
+| Keep a quarter of the loan for large writes | It shortens the main job's runs at all times, and serves only a quarter of an overwrite. Not built. |
+
 ## Measurements
 
 An idle 32-core VM, one copy of 1 GiB on ext4 with two shards, overwritten twice at random. Trials of 1 s ran alternately, and a cell lists all three runs.

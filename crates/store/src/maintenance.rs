@@ -215,16 +215,27 @@ async fn run_checkpoint_with_sweep(context: &Context) -> Result<()> {
 }
 
 async fn defragment_regions(context: &Context) -> Result<()> {
-    if context.evaluate_space_policy(|policy| policy.may_defragment()) {
-        context.defragmenter.borrow_mut().select_regions();
+    let region_count = context.evaluate_space_policy(|policy| policy.count_rewritable_regions());
+    if let Some(region_count @ 1..) = region_count {
+        context.defragmenter.borrow_mut().select_regions(region_count);
         run_checkpoint_with_sweep(context).await?;
         context.defragmenter.borrow_mut().finish_regions(&context.tuning);
         remove_empty_segments(context, true).await?;
+    } else if region_count.is_some() && release_sparsest_segment(context).await? {
+        context.defragmenter.borrow_mut().continue_if_load_is_low(&context.tuning);
     } else {
         context.defragmenter.borrow_mut().cancel_candidates();
     }
     context.maintenance.borrow_mut().needs_space_check |= !context.defragmenter.borrow().is_due;
     Ok(())
+}
+
+/// Returns whether that has released any slot.
+async fn release_sparsest_segment(context: &Context) -> Result<bool> {
+    match context.evaluate_space_policy(|policy| policy.select_release(true)) {
+        Some(number) => Ok(release_segment(context, number).await? > 0),
+        None => Ok(false),
+    }
 }
 
 /// Makes the next checkpoints merge every partition. Returns false if a sweep is unfinished.

@@ -134,9 +134,10 @@ impl Defragmenter {
         self.load_block_count < tuning.low_load_blocks
     }
 
-    /// Selects the regions of the next checkpoint.
-    pub fn select_regions(&mut self) {
-        self.selected = self.candidates.iter().copied().take(REGIONS_PER_CHECKPOINT).collect();
+    /// Selects at most `max_count` regions for the next checkpoint.
+    pub fn select_regions(&mut self, max_count: usize) {
+        let region_count = max_count.min(REGIONS_PER_CHECKPOINT);
+        self.selected = self.candidates.iter().copied().take(region_count).collect();
         self.load_block_count = 0;
     }
 
@@ -155,7 +156,12 @@ impl Defragmenter {
             let permitted_rewrite_count = region.permitted_rewrite_count.saturating_sub(1);
             *region = Region { permitted_rewrite_count, ..Region::default() };
         }
-        self.is_due = has_low_load && !self.candidates.is_empty();
+        self.continue_if_load_is_low(tuning);
+    }
+
+    /// Otherwise the next step waits for an interval with a low load.
+    pub fn continue_if_load_is_low(&mut self, tuning: &StoreTuning) {
+        self.is_due = self.has_low_load(tuning) && !self.candidates.is_empty();
     }
 
     /// Forgets the candidates, which later scans find again.

@@ -2,12 +2,12 @@
 
 use std::cmp::Reverse;
 
+use super::loan::BlockCounts;
 use super::monitor::LoanSlots;
 use super::slots::{Segment, SlotAllocator};
 use crate::StoreTuning;
 
-/// With the index, this keeps a store within 1.25 times its data. The loan for small writes raises
-/// that to twice, and the one for large writes adds up to the data again.
+/// With the index, this keeps a store within 1.25 times its data. Its loans together raise that to twice.
 const MAX_OVERHEAD_PERCENT: u64 = 24;
 /// A segment with this share of free slots has runs long enough to prefer it to growth.
 const REUSE_PERMILLE: u32 = 750;
@@ -74,9 +74,7 @@ impl<'a> SpacePolicy<'a> {
                 .filter(|best| best.0 >= min_permille)
                 .map(|best| best.1.0)
         };
-        let borrowed_limit =
-            self.get_limit(self.loan.growth.small).saturating_sub(self.lookahead_count);
-        let limit = borrowed_limit.max(self.get_limit(0)) + self.count_reserve_slots();
+        let limit = self.get_growth_limit(self.loan.growth.small);
         let retired_spare_count: u64 = (self.iter_segments())
             .filter(|(_, segment)| !segment.is_shared && is_retired(segment))
             .map(|(_, segment)| u64::from(segment.get_spare_count()))
@@ -90,15 +88,19 @@ impl<'a> SpacePolicy<'a> {
 
     /// Whether the store grows rather than fill short gaps.
     pub fn needs_long_gaps(&self) -> bool {
-        let large_count = self.loan.growth.large.min(self.live_count);
-        let limit = self.get_limit(self.loan.growth.small) + self.count_reserve_slots();
-        self.loan.has_large_writes && large_count > 0 && self.resident_count < limit + large_count
+        let BlockCounts { small, large } = self.loan.growth;
+        let limit =
+            (self.get_growth_limit(small) + large).min(self.get_growth_limit(self.live_count));
+        self.loan.has_large_writes && large > 0 && self.resident_count < limit
     }
 
-    /// The slots of rewritten blocks are scattered, so no segment may become empty until all the data has moved.
-    pub fn may_defragment(&self) -> bool {
-        let limit = 3 * self.live_count + 2 * self.count_reserve_slots();
-        self.loan.is_available && !self.is_space_low && self.resident_count < limit
+    /// How many regions fit the largest loan, or `None` if the disk lends nothing. The slots of rewritten
+    /// blocks are scattered, so a rewrite empties no segment until most of the data has moved.
+    pub fn count_rewritable_regions(&self) -> Option<usize> {
+        let limit = self.get_growth_limit(self.live_count) + self.count_reserve_slots();
+        let region_blocks = self.live_count.clamp(1, self.tuning.region_blocks.into());
+        let region_count = limit.saturating_sub(self.resident_count) / region_blocks;
+        (self.loan.is_available && !self.is_space_low).then_some(region_count as usize)
     }
 
     /// How many spare slots to give back to the host.
@@ -158,9 +160,15 @@ impl<'a> SpacePolicy<'a> {
         self.tuning.spare_slots.min(self.live_count)
     }
 
+    /// The resident slots up to which a store grows with a loan of `loan_count` slots.
+    fn get_growth_limit(&self, loan_count: u64) -> u64 {
+        let borrowed_limit = self.get_limit(loan_count).saturating_sub(self.lookahead_count);
+        borrowed_limit.max(self.get_limit(0)) + self.count_reserve_slots()
+    }
+
     /// The resident slots above which an idle store releases space.
     fn get_idle_limit(&self) -> u64 {
-        self.get_limit(self.loan.kept.small) + self.loan.kept.large.min(self.live_count)
+        self.get_limit(self.loan.kept.small + self.loan.kept.large)
     }
 
     /// The same for a busy store. A slow checkpoint makes it use its lookahead, and so would the next one.

@@ -161,10 +161,21 @@ fn borrowed_space_lengthens_runs_and_returns_after_a_rest_or_when_the_disk_fills
 
 #[test]
 fn large_writes_borrow_empty_extents_of_an_aged_store_and_return_the_space() {
-    for (available_bytes, expected_requests) in [(GIB / 2, 10_000..32_768), (2 * GIB, 128..1000)] {
-        let (mut driver, _) = overwrite_on_disk(available_bytes);
+    // The disk's free space during the small and the large writes. In the last case the small ones take the whole loan.
+    for (available_bytes, expected_requests) in [
+        ([GIB / 2, GIB / 2], 10_000..32_768),
+        ([GIB / 2, 2 * GIB], 128..5000),
+        ([2 * GIB, 2 * GIB], 128..10_000),
+    ] {
+        let (mut driver, _) = overwrite_on_disk(available_bytes[0]);
+        driver.run_for(if available_bytes[0] < GIB {
+            Duration::from_secs(600)
+        } else {
+            Duration::ZERO
+        });
+        driver.set_available_bytes(available_bytes[1]);
         write_sequentially(&mut driver, 128 * MIB);
-        assert!(driver.disk.get_used_bytes() <= (3 * 128 + 16) * MIB);
+        assert!(driver.disk.get_used_bytes() <= (2 * 128 + 16) * MIB);
         let request_count = count_scan_requests(&mut driver, 128 * MIB);
         assert!(expected_requests.contains(&request_count), "{request_count} requests");
         driver.wait_until_idle();
@@ -178,6 +189,7 @@ fn scanned_data_is_defragmented_while_the_load_is_low_and_at_most_twice_for_each
     let count_rewritten_bytes = |driver: &mut Driver| {
         driver.io_counts = Default::default();
         driver.run_for(Duration::from_secs(60));
+        assert!(driver.peak_used_bytes <= (2 * 128 + 16) * MIB);
         driver.io_counts[FileKind::Segment as usize].written_bytes
     };
     assert_eq!(count_rewritten_bytes(&mut driver), 0);

@@ -115,6 +115,8 @@ pub struct Driver {
     pub is_failing: fn(&DiskOperation) -> bool,
     /// Indexed by [`FileKind`].
     pub io_counts: [IoCounts; 5],
+    /// The most space that the disk has used after a request.
+    pub peak_used_bytes: u64,
 }
 
 impl Driver {
@@ -136,6 +138,7 @@ impl Driver {
             is_stalled: |_| false,
             is_failing: |_| false,
             io_counts,
+            peak_used_bytes: 0,
         }
     }
 
@@ -212,6 +215,7 @@ impl Driver {
             true => Err(DiskError::Device),
             false => self.disk.complete_request(request),
         };
+        self.peak_used_bytes = self.peak_used_bytes.max(self.disk.get_used_bytes());
         if let (Some(kind), Ok(DiskOutput::Data(bytes))) = (read_kind, &result) {
             self.io_counts[kind as usize].read_count += 1;
             self.io_counts[kind as usize].read_bytes += bytes.len() as u64;
