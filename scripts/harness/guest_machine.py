@@ -39,7 +39,7 @@ class Guest:
 
     def run_step(self, call):
         """Calls a function of the guest's steps, and returns its output."""
-        report_progress(f"guest: {call}")
+        report_progress(f"guest: {call:.100}")
         self._step_index += 1
         self._console_input.write(f"{self._step_index} {call}\n".encode())
         return self._wait_for_step(call)

@@ -4,7 +4,7 @@
 //! It repeats one whose socket has been replaced, at the next tick of that request's timer, and has shut
 //! down the old socket before. A controller never lets a write from such a socket replace a later one.
 //!
-//! With several sockets the kernel can do neither, and can lose replies: see journal/volume-map.md.
+//! With several sockets, every timeout would cost a socket, and replies can be lost: see journal/volume-map.md.
 
 use std::fs::File;
 use std::io;
@@ -272,9 +272,11 @@ impl MappedDevice {
         Health::Failed { reason }
     }
 
-    /// A full /run must not keep a device from reconnecting.
+    /// A full /run must not keep a device from reconnecting. After a removal, the file can be another's.
     fn save_state(&self, saved: &SavedState) {
-        if let Err(error) = saved.save(&self.state_path) {
+        if !self.is_removed()
+            && let Err(error) = saved.save(&self.state_path)
+        {
             tracing::warn!(name = self.address.name, %error, "cannot save the device's state");
         }
     }
