@@ -29,15 +29,15 @@ def print_plan(options: argparse.Namespace) -> None:
     """Each copy sends half of its bytes from each source to its target, or to its controller and on."""
     volumes = {volume["name"]: volume for volume in read_json(options.volumes)}
     hosts = {node["name"]: node["host"] for node in read_json(options.nodes)}
-    transfers = []
+    transfers, placed_replicas = [], set()
     for event in read_json(options.events):
+        if event["kind"] == "replica_placed" and event["time_ms"] >= options.since * 1000:
+            placed_replicas.add((event["volume"], event["node"]))
         match = re.match(r"the replica on (\S+) is rebuilt", event["message"])
-        if (
-            event["kind"] != "replica_joined"
-            or event["time_ms"] < options.since * 1000
-            or not match
-        ):
+        # A replica that returns after an eviction copies only what it has missed.
+        if not match or (event["volume"], match[1]) not in placed_replicas:
             continue
+        placed_replicas.remove((event["volume"], match[1]))
         volume, target = volumes[event["volume"]], match[1]
         members = [
             replica["node"] for replica in volume["replicas"] if replica["state"] == "healthy"

@@ -11,3 +11,5 @@
 4. What do `cluster restart` and a power loss cost under load?
 
 The first needs the density and the ten racks of the first run, so that the two can be compared: 60 servers and a manager. A rehearsal on 6 VMs comes first.
+
+The rehearsal showed the copies collapse on 5 servers. Which size and pacing of the transfers ends that? Ten servers that lose one have the rebuilds per server of a rack's loss, so they answer this.

@@ -38,6 +38,8 @@ pub(crate) const AWAITED_CHECK_INTERVAL: Duration = Duration::from_millis(8);
 pub(crate) const AWAITED_PING_INTERVAL: Duration = Duration::from_millis(20);
 /// During a copy, pings measure the queues of its links for the budget.
 pub(crate) const COPY_PING_INTERVAL: Duration = Duration::from_millis(2);
+/// That interval is at least this multiple of the latest ping's delay, so that overloaded hosts get fewer pings.
+pub(crate) const COPY_PING_DELAY_FACTOR: u32 = 4;
 pub(crate) const IDLE_PING_INTERVAL: Duration = Duration::from_secs(2);
 pub(crate) const DISK_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) const MIN_REDIAL_INTERVAL: Duration = Duration::from_millis(20);

@@ -4,6 +4,7 @@
 //! share its window equally. An account may always have one transfer in flight, so none waits for
 //! another, and the budget needs no timer and no wake-up. See journal/copy-budget.md.
 
+mod jitter;
 mod load_meter;
 mod window;
 
@@ -80,16 +81,21 @@ pub struct Share {
     pub limit_bytes: u64,
     /// The least unused part of a share. While it is positive, a transfer of any size may start.
     pub free_bytes: u64,
+    /// A smaller transfer would not shorten the tenants' waits. It may exceed `limit_bytes`.
+    pub min_transfer_bytes: u64,
 }
 
 impl CopyAccount {
     /// Call this only with a transfer to start: a window grows only while it has refused one.
     pub fn request_share(&mut self, now: Instant, resources: &[Resource]) -> Share {
-        let mut share = Share { limit_bytes: u64::MAX, free_bytes: u64::MAX };
+        let mut share =
+            Share { limit_bytes: u64::MAX, free_bytes: u64::MAX, min_transfer_bytes: 0 };
         self.update_windows(now, resources, |window, inflight_bytes| {
             let limit_bytes = window.request_share(*inflight_bytes);
             share.limit_bytes = share.limit_bytes.min(limit_bytes);
             share.free_bytes = share.free_bytes.min(limit_bytes.saturating_sub(*inflight_bytes));
+            share.min_transfer_bytes =
+                share.min_transfer_bytes.max(window.jitter.get_transfer_bytes());
         });
         share
     }

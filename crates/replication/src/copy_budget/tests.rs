@@ -2,6 +2,8 @@
 
 use std::collections::VecDeque;
 
+use pipevol_protocol::Checksum;
+
 use super::*;
 
 const MIB: f64 = 1_048_576.0;
@@ -27,6 +29,8 @@ struct Scenario {
     has_load_reports: bool,
     /// Added to the round trip for 0.7 s, shortly after the start.
     temporary_delay: Duration,
+    /// Each packet also waits for a core, for a random time up to this.
+    max_core_wait: Duration,
 }
 
 const GIGABIT_LINK: Scenario = Scenario {
@@ -37,12 +41,15 @@ const GIGABIT_LINK: Scenario = Scenario {
     tenant_queue_depth: 0,
     has_load_reports: true,
     temporary_delay: Duration::ZERO,
+    max_core_wait: Duration::ZERO,
 };
 
 struct Link {
     bytes_per_second: f64,
     round_trip: Duration,
     idle_at: Instant,
+    max_core_wait: Duration,
+    sent_count: u64,
     /// Each with its send time and its completion time.
     packets: VecDeque<(Packet, Instant, Instant)>,
 }
@@ -51,7 +58,14 @@ impl Link {
     fn send_packet(&mut self, now: Instant, packet: Packet, bytes: u64) {
         self.idle_at =
             self.idle_at.max(now) + Duration::from_secs_f64(bytes as f64 / self.bytes_per_second);
-        self.packets.push_back((packet, now, self.idle_at + self.round_trip));
+        self.sent_count += 1;
+        let fraction = Checksum::compute(&self.sent_count.to_le_bytes()).0 as f64 / u64::MAX as f64;
+        let completed_at =
+            self.idle_at + self.round_trip + self.max_core_wait.mul_f64(fraction.powi(3));
+        // Only such a wait lets other packets pass.
+        let is_earlier =
+            |(.., time): &(_, _, Instant)| self.max_core_wait.is_zero() || *time <= completed_at;
+        self.packets.insert(self.packets.partition_point(is_earlier), (packet, now, completed_at));
     }
 }
 
@@ -60,7 +74,14 @@ fn run_scenario(scenario: &Scenario) -> (f64, Duration) {
     let start = Instant::now();
     let (mut now, measured_from) = (start, start + Duration::from_secs(2));
     let (bytes_per_second, round_trip) = (scenario.link_mib_per_second * MIB, scenario.round_trip);
-    let mut link = Link { bytes_per_second, round_trip, idle_at: now, packets: VecDeque::new() };
+    let mut link = Link {
+        bytes_per_second,
+        round_trip,
+        idle_at: now,
+        max_core_wait: scenario.max_core_wait,
+        sent_count: 0,
+        packets: VecDeque::new(),
+    };
     let budgets = Vec::from_iter((0..scenario.controller_count).map(|_| CopyBudget::default()));
     let mut accounts =
         Vec::from_iter(budgets.iter().flat_map(|budget| {
@@ -78,7 +99,8 @@ fn run_scenario(scenario: &Scenario) -> (f64, Duration) {
             while let share = account.request_share(now, &LINK)
                 && share.free_bytes > 0
             {
-                let bytes = (share.limit_bytes / 4).clamp(16 << 10, 256 << 10);
+                let min_bytes = share.min_transfer_bytes.min(share.limit_bytes);
+                let bytes = (share.limit_bytes / 4).max(min_bytes).clamp(16 << 10, 256 << 10);
                 account.start_transfer(now, &LINK, bytes);
                 link.send_packet(now, Packet::Transfer { account_index, bytes }, bytes);
             }
@@ -145,6 +167,22 @@ fn copies_fill_a_link_and_keep_its_queue_short() {
              of {link_mib_per_second} MiB/s, with a delay of {max_delay:?}"
         );
     }
+}
+
+#[test]
+fn waits_for_a_core_do_not_starve_the_copies_of_several_controllers() {
+    let max_core_wait = Duration::from_millis(30);
+    let scenario =
+        Scenario { link_mib_per_second: 200.0, controller_count: 4, max_core_wait, ..GIGABIT_LINK };
+    let (fraction, max_delay) = run_scenario(&scenario);
+    assert!(fraction > 0.7 && max_delay < 2 * max_core_wait, "{fraction}, {max_delay:?}");
+}
+
+/// The constant floors alone queue 34 ms here.
+#[test]
+fn queue_of_many_controllers_is_not_taken_for_jitter() {
+    let (_, max_delay) = run_scenario(&Scenario { controller_count: 16, ..GIGABIT_LINK });
+    assert!(max_delay < Duration::from_millis(40), "{max_delay:?}");
 }
 
 #[test]

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use pipevol_protocol::ResourceLoad;
 
 use super::Resource;
+use super::jitter::Jitter;
 use super::load_meter::MeanRate;
 
 const MIN_WINDOW_BYTES: f64 = 32_768.0;
@@ -25,6 +26,8 @@ const MIN_RATE: f64 = 8_388_608.0;
 /// A floor is a rate times the latency. Above these latencies, it would only lengthen the queue.
 const MAX_TENANT_FLOOR_LATENCY: Duration = Duration::from_millis(250);
 const MAX_CONSTANT_FLOOR_LATENCY: Duration = Duration::from_millis(25);
+/// The floor has a transfer of [`Jitter::get_transfer_bytes`] for each account, up to this many.
+const MAX_JITTER_TRANSFER_COUNT: u64 = 4;
 const LOAD_REPORT_LIFETIME: Duration = Duration::from_secs(1);
 const PEAK_RATE_DECAY_TIME: Duration = Duration::from_secs(2);
 /// With this part of a resource's copies, a controller node cannot mistake the others' for ambient delay.
@@ -109,6 +112,7 @@ pub(super) struct Window {
     /// The delay above `base_latency` that remains at the floor, such as waits for a core.
     ambient_delay: Duration,
     ambient_delay_expires_at: Instant,
+    pub jitter: Jitter,
     /// In bytes per second.
     peak_rate: f64,
     /// Of this controller node alone.
@@ -138,6 +142,7 @@ impl Window {
             base_latency: Duration::MAX,
             ambient_delay: Duration::ZERO,
             ambient_delay_expires_at: now,
+            jitter: Jitter::default(),
             peak_rate: 0.0,
             tenant_rate: MeanRate::default(),
             copy_rate: MeanRate::default(),
@@ -159,6 +164,7 @@ impl Window {
 
     pub fn record_ping(&mut self, round_trip: Duration, min_round_trip: Duration) {
         self.base_latency = self.base_latency.min(min_round_trip);
+        self.jitter.record_probe(round_trip.saturating_sub(self.base_latency));
         if self.interval.round_trips.len() < MAX_PING_COUNT {
             self.interval.round_trips.push(round_trip);
         }
@@ -166,6 +172,9 @@ impl Window {
 
     pub fn record_transfer(&mut self, now: Instant, bytes: u64, latency: Duration) {
         self.copy_rate.record_bytes(now, bytes);
+        if let Resource::Disk(_) = self.resource {
+            self.jitter.record_probe(latency.saturating_sub(self.base_latency));
+        }
         if let Phase::Refilling { limit_bytes } = &mut self.phase {
             *limit_bytes += bytes as f64;
         }
@@ -259,10 +268,12 @@ impl Window {
             ),
             (MIN_RATE, latency.min(MAX_CONSTANT_FLOOR_LATENCY)),
         ];
+        let transfer_count = self.account_count.min(MAX_JITTER_TRANSFER_COUNT);
+        let jitter_bytes = (transfer_count * self.jitter.get_transfer_bytes()) as f64;
         floors
             .map(|(rate, time)| rate * time.as_secs_f64())
             .into_iter()
-            .fold(MIN_WINDOW_BYTES, f64::max)
+            .fold(MIN_WINDOW_BYTES.max(jitter_bytes), f64::max)
     }
 
     /// The tenants' traffic that this node's copies may claim a fraction of. All controllers that copy

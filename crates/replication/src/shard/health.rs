@@ -27,10 +27,10 @@ use crate::lineage::{
 use crate::striping::BLOCK_BYTES;
 use crate::timing::{
     ACTIVE_CHECK_INTERVAL, ACTIVE_PING_INTERVAL, AWAITED_CHECK_INTERVAL, AWAITED_PING_INTERVAL,
-    BLOCKED_CHANGE_TIMEOUT, CONGESTION_ALLOWANCE, COPY_PING_INTERVAL, DEAD_TIMEOUT,
-    DISK_PROBE_INTERVAL, IDLE_EVICTION_DELAY, IDLE_PING_INTERVAL, MAX_REDIAL_INTERVAL,
-    MIN_REDIAL_INTERVAL, SHARED_DELAY_TIMEOUT, SLOW_TIMEOUT, STATUS_INTERVAL,
-    SURVIVOR_PROGRESS_DELAY, TAKEOVER_MEMBER_TIMEOUT,
+    BLOCKED_CHANGE_TIMEOUT, CONGESTION_ALLOWANCE, DEAD_TIMEOUT, DISK_PROBE_INTERVAL,
+    IDLE_EVICTION_DELAY, IDLE_PING_INTERVAL, MAX_REDIAL_INTERVAL, MIN_REDIAL_INTERVAL,
+    SHARED_DELAY_TIMEOUT, SLOW_TIMEOUT, STATUS_INTERVAL, SURVIVOR_PROGRESS_DELAY,
+    TAKEOVER_MEMBER_TIMEOUT,
 };
 
 pub(super) fn is_recent(instant: Option<Instant>, now: Instant, period: Duration) -> bool {
@@ -540,7 +540,7 @@ impl ShardController {
                 || (link.rounds.carried > peer.confirmed_round
                     && link.waits.get_duration(WaitKind::SyncOrRead) >= ACTIVE_CHECK_INTERVAL);
             let interval = match () {
-                _ if measures_queue => COPY_PING_INTERVAL,
+                _ if measures_queue => link.get_copy_ping_interval().min(interval),
                 _ if is_active && link.latency.is_awaited() => AWAITED_PING_INTERVAL,
                 _ if is_stalled => ACTIVE_CHECK_INTERVAL,
                 _ => interval,

@@ -28,13 +28,14 @@ type Resources = SmallVec<[Resource; 2]>;
 pub(super) struct BlockShare {
     pub limit_block_count: u64,
     pub free_block_count: u64,
+    min_transfer_block_count: u64,
 }
 
 impl BlockShare {
     /// The size of each of `transfer_count` transfers that fill the share.
     pub fn get_transfer_block_count(self, transfer_count: u64) -> u64 {
         // Each job may always have one transfer in flight, so many of them would exceed the window.
-        let min_block_count = self.limit_block_count.min(MIN_TRANSFER_BLOCK_COUNT);
+        let min_block_count = self.limit_block_count.min(self.min_transfer_block_count);
         (self.limit_block_count / transfer_count).max(min_block_count)
     }
 }
@@ -79,6 +80,8 @@ impl JobBudget {
         BlockShare {
             limit_block_count: share.limit_bytes.div_ceil(BLOCK_BYTES),
             free_block_count: share.free_bytes.div_ceil(BLOCK_BYTES),
+            min_transfer_block_count: (share.min_transfer_bytes / BLOCK_BYTES)
+                .max(MIN_TRANSFER_BLOCK_COUNT),
         }
     }
 

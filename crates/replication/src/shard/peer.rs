@@ -15,7 +15,9 @@ use super::learner::Learner;
 use super::read_window::ReadWindow;
 use crate::copy_budget::Resource;
 use crate::exchange::{AttemptId, Failure, LinkId};
-use crate::timing::{DEAD_TIMEOUT, MIN_REDIAL_INTERVAL, SLOW_TIMEOUT};
+use crate::timing::{
+    COPY_PING_DELAY_FACTOR, COPY_PING_INTERVAL, DEAD_TIMEOUT, MIN_REDIAL_INTERVAL, SLOW_TIMEOUT,
+};
 
 /// A replica passes through these roles in order. Only one that has been slow is a learner, also after being a member.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -164,6 +166,12 @@ impl LinkState {
             oldest_query_at: None,
             query_progress_at: now,
         }
+    }
+
+    pub fn get_copy_ping_interval(&self) -> Duration {
+        let delay =
+            self.latency.latencies.ping.saturating_sub(self.min_round_trip.unwrap_or_default());
+        COPY_PING_INTERVAL.max(COPY_PING_DELAY_FACTOR * delay)
     }
 
     /// Returns whether the replica, whose `durable` position this is, had yet to be asked for `through`.
