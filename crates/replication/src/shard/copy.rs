@@ -4,6 +4,7 @@
 //! A batch is read, waits for the target's share of the budget, and is written. Each source and the
 //! target have their own shares, so reads from all members overlap the writes.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::{Bound, Range, RangeInclusive};
 
@@ -14,7 +15,7 @@ use pipevol_protocol::{
 use smallvec::SmallVec;
 
 use super::chunk::Context;
-use super::job_budget::{DataPath, PIPELINE_DEPTH};
+use super::job_budget::{BlockShare, DataPath, PIPELINE_DEPTH};
 use super::loss_guard::{LossGuard, Restoration};
 use super::replica_set::{QueryKey, QueryOutcome};
 use super::scan::Differences;
@@ -198,11 +199,18 @@ impl Copying {
                 .rev()
                 .map(|link| (*link, context.request_share(*link, DataPath::DiskAndLink))),
         );
-        sources.sort_by_key(|(_, share)| share.free_block_count);
+        // Sources with equally many blocks in flight take turns. By the free part of its share, the one with the
+        // larger window would get every read that the target permits.
+        let turn = context.budget.batch_count.checked_rem(sources.len());
+        sources.rotate_left(turn.unwrap_or(0));
+        sources.sort_by_key(|(_, BlockShare { limit_block_count, free_block_count, .. })| {
+            (*free_block_count > 0, Reverse(limit_block_count - free_block_count))
+        });
         let source_share = sources.last().map_or(target_share, |(_, share)| *share);
         if source_share.free_block_count == 0 {
             return None;
         }
+        context.budget.batch_count += 1;
         let version_count = (source_share.get_transfer_block_count(PIPELINE_DEPTH))
             .min(target_share.get_transfer_block_count(PIPELINE_DEPTH))
             .min(context.copy_version_count as u64);

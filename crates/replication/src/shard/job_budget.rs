@@ -52,6 +52,8 @@ pub(super) struct JobBudget {
     charges: Vec<Charge>,
     /// The blocks that the job has read and not yet sent to their target. Each advance counts them again.
     pub buffered_block_count: u64,
+    /// The batches that the job's copies have started.
+    pub batch_count: usize,
 }
 
 /// Empty if `link` has closed.
@@ -65,7 +67,12 @@ fn list_resources(replicas: &ReplicaSet, link: LinkId, path: DataPath) -> Resour
 
 impl JobBudget {
     pub fn new(budget: &CopyBudget) -> Self {
-        Self { account: budget.open_account(), charges: Vec::new(), buffered_block_count: 0 }
+        Self {
+            account: budget.open_account(),
+            charges: Vec::new(),
+            buffered_block_count: 0,
+            batch_count: 0,
+        }
     }
 
     /// See [`CopyAccount::request_share`]. A closed link has no limit, because its queries fail at once.
