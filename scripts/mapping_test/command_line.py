@@ -53,6 +53,7 @@ SCENARIOS = {
     "errors": [
         *START,
         "check_refusals",
+        "check_names",
         "check_outage",
         "check_unmap",
         "check_replaced_export",

@@ -232,6 +232,28 @@ check_refusals() {
     pipevol volume unmap other > /dev/null
 }
 
+# The device has the volume's full name.
+check_names() {
+    pipevol project create acme > /dev/null
+    pipevol volume create log --project acme --size 4M > /dev/null
+    device=$(pipevol volume map log)
+    [ "$(pipevol volume map acme:log)" = "$device" ]
+    pipevol volume unmap log | grep Unmapped > /dev/null
+    pipevol volume show log --json | grep '"uri": null' > /dev/null
+    expect_error "unknown" pipevol volume unmap unknown
+
+    # A new volume of that name has the same export id, and another client.
+    pipevol volume create reused --size 4M > /dev/null
+    pipevol volume map reused > /dev/null
+    pipevol volume detach reused > /dev/null
+    pipevol volume delete reused --yes > /dev/null
+    pipevol volume create reused --size 4M > /dev/null
+    pipevol volume attach reused > /dev/null
+    expect_error "another volume of that name" pipevol volume map reused
+    pipevol volume unmap reused | grep Unmapped > /dev/null
+    pipevol volume show reused --json | grep '"uri": "' > /dev/null
+}
+
 has_request_timer() {
     [ "$(cat $ATTRIBUTES/queue/io_timeout)" = 2000 ]
 }

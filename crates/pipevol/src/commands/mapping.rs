@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context as _, Result, bail};
 use pipevol::units::format_size;
-use pipevol_api::{ApiError, AttachRequest, Client, ErrorCode, NodeInfo, NodeRole, NodeState};
+use pipevol_api::{AttachRequest, Client, ErrorCode, NodeInfo, NodeRole, NodeState};
 use pipevol_mapping::{DEFAULT_SOCKET_PATH, Device, Health, MapRequest, MapperClient};
 
 use super::Context;
@@ -141,26 +141,34 @@ fn is_local_address(address: SocketAddr) -> bool {
     address.ip().is_loopback() || find_source().is_ok_and(|source| source.ip() == address.ip())
 }
 
+/// Removes the device even if no manager answers, or if the volume was deleted.
 async fn unmap_volume(name: &str, mapper: &MapperClient, client: &Client) -> Result<String> {
-    let Some(device) = mapper.unmap_device(name).await? else {
-        return Ok(format!("Volume {name} is not mapped on this host"));
+    let (devices, volume) = (mapper.list_devices().await?, client.get_volume(name).await);
+    // `name` can be an alias, and a recovery can rename a volume without its export.
+    let device_name = volume.as_ref().map_or(name, |volume| {
+        let device = devices.iter().find(|device| device.volume == volume.id);
+        device.map_or(&volume.name, |device| &device.name)
+    });
+    let device = mapper.unmap_device(device_name).await?;
+    let volume = match volume {
+        Err(error) if error.code == ErrorCode::NotFound && device.is_some() => Ok(None),
+        result => result.map(Some),
     };
-    let path = device.path.display();
-    detach_device_export(&device, client).await.with_context(|| {
-        format!("{path} is removed, but volume {name} may still be attached; see `pipevol volume show {name}`")
-    })?;
-    Ok(format!("Unmapped volume {name} from {path}"))
-}
-
-/// A later export, or a later volume with the same name, has another client.
-async fn detach_device_export(device: &Device, client: &Client) -> Result<(), ApiError> {
-    match client.get_volume(&device.name).await {
-        Ok(volume) if volume.id == device.volume => {
-            client.detach_export(&device.name, device.export_id).await
+    let Some(Device { path, volume: mapped_volume, export_id, .. }) = device else {
+        return Ok(volume.map(|_| format!("Volume {name} is not mapped on this host"))?);
+    };
+    let detach = async {
+        // A later export, or a later volume with the same name, has another client.
+        match volume?.filter(|volume| volume.id == mapped_volume) {
+            Some(_) => client.detach_export(name, export_id).await,
+            None => Ok(()),
         }
-        Err(error) if error.code != ErrorCode::NotFound => Err(error),
-        _ => Ok(()),
-    }
+    };
+    let path = path.display();
+    detach
+        .await
+        .with_context(|| format!("{path} is removed, but volume {name} may still be attached"))?;
+    Ok(format!("Unmapped volume {name} from {path}"))
 }
 
 fn print_devices(devices: &[Device]) {
