@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pipevol_api::AttachRequest;
+use pipevol_api::{AttachRequest, UpdateVolumeRequest};
 use pipevol_checker::Request;
 use pipevol_manager::rules::VolumeAction;
 use pipevol_protocol::{OperationError, OperationResult, VolumeEventKind};
@@ -354,4 +354,20 @@ fn repeated_write_replaces_no_later_write_of_the_source() -> CheckResult {
         assert_eq!(completion.result.is_ok(), local_block != 0);
     }
     Ok(())
+}
+
+#[test]
+fn request_in_a_range_that_only_the_destination_knows_waits_for_the_source() -> CheckResult {
+    let mut simulation = start_used_volume(ClusterConfig::default())?;
+    let client = start_migration(&mut simulation, OTHER_CONTROLLER)?;
+    simulation.cluster.cut_one_way(NodeId::Manager, CONTROLLER);
+    let request = UpdateVolumeRequest { size_bytes: Some(2 * client.size_bytes), ..Default::default() };
+    simulation.start_admin_request(build_command(VolumeAction::Update(request)));
+    simulation.run_for(100 * MILLISECOND)?;
+    simulation.cluster.submit_request(&client, build_write(client.size_bytes / BLOCK_BYTES));
+    simulation.run_for(100 * MILLISECOND)?;
+    execute_on_client(&mut simulation, &client, build_write(0))?.unwrap();
+    assert_eq!(simulation.cluster.count_outstanding_requests(), 1);
+    simulation.cluster.remove_cuts(&[(NodeId::Manager, CONTROLLER)]);
+    simulation.wait_for_replies()
 }

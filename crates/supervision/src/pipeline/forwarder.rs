@@ -7,16 +7,17 @@
 //! A request without an answer is sent again: on the next link, or to this node's shards once it owns the volume.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use std::task::Waker;
 use std::time::{Duration, Instant};
 
 use pipevol_api::ForwardTarget;
 use pipevol_protocol::{
-    ForwardRequest, ForwardResponse, ForwardedOperation, ForwardedWrite, Operation, OperationError,
+    ForwardRequest, ForwardResponse, ForwardedOperation, ForwardedWrite, MAX_PAYLOAD_BYTES, Operation, OperationError,
     OperationResult, Tag, WriteGeneration,
 };
 
-use super::SocketState;
+use super::{ClientSettings, SocketState};
 use super::write_order::{WriteOrder, WriteTicket};
 
 const REDIAL_INTERVAL: Duration = Duration::from_millis(20);
@@ -53,6 +54,7 @@ pub struct HeldRequest<C> {
     pub ticket: Option<WriteTicket>,
     /// Present once it has been sent, unless the owner is known not to have executed it.
     attempt: Option<ForwardedWrite>,
+    was_out_of_range: bool,
 }
 
 impl<C> HeldRequest<C> {
@@ -82,7 +84,10 @@ enum LinkState {
 }
 
 pub struct Forwarder<C> {
-    pub io_timeout: Duration,
+    io_timeout: Duration,
+    size_bytes: u64,
+    /// Until then, the requests that the owner has found out of range wait for it to learn of a resize.
+    range_retry_at: Option<Instant>,
     /// Absent once the link has ended.
     target: Option<ForwardTarget>,
     /// That of the latest write, and when its first write was sent.
@@ -102,15 +107,12 @@ pub struct Forwarder<C> {
 }
 
 impl<C> Forwarder<C> {
-    pub fn new(
-        now: Instant,
-        target: Option<ForwardTarget>,
-        io_timeout: Duration,
-        order: WriteOrder,
-        waker: Waker,
-    ) -> Self {
+    pub fn new(now: Instant, settings: &ClientSettings, order: WriteOrder, waker: Waker) -> Self {
+        let target = settings.forward_target.clone();
         Self {
-            io_timeout,
+            io_timeout: settings.io_timeout,
+            size_bytes: settings.size_bytes,
+            range_retry_at: None,
             link: match target {
                 Some(_) => LinkState::Closed { redial_at: now },
                 None => LinkState::Ended,
@@ -128,12 +130,13 @@ impl<C> Forwarder<C> {
         }
     }
 
-    /// `None` says that this node owns the volume. Its takeover fences what the link has carried.
-    pub fn set_target(&mut self, target: Option<ForwardTarget>, link: &mut impl ForwardLink) {
-        if target.is_none() {
+    /// Without a target, this node owns the volume. Its takeover fences what the link has carried.
+    pub fn apply_settings(&mut self, settings: &ClientSettings, link: &mut impl ForwardLink) {
+        (self.io_timeout, self.size_bytes) = (settings.io_timeout, settings.size_bytes);
+        self.target.clone_from(&settings.forward_target);
+        if self.target.is_none() {
             self.close_link(link, LinkState::Ended);
         }
-        self.target = target;
     }
 
     /// Whether the pipeline may give its later requests directly to its shards.
@@ -145,15 +148,9 @@ impl<C> Forwarder<C> {
     }
 
     pub fn submit_request(&mut self, now: Instant, context: C, operation: Operation) {
-        let written_range = match operation {
-            Operation::Write { offset, ref data, .. } => Some((offset, data.len() as u64)),
-            Operation::Zero { offset, length, .. } => Some((offset, length)),
-            _ => None,
-        };
-        let ticket = written_range.map(|(offset, length)| {
-            self.order.add_write(offset..offset.saturating_add(length), &self.waker)
-        });
-        let request = HeldRequest { context, operation, submitted_at: now, ticket, attempt: None };
+        let is_write = matches!(operation, Operation::Write { .. } | Operation::Zero { .. });
+        let ticket = is_write.then(|| self.order.add_write(get_byte_range(&operation), &self.waker));
+        let request = HeldRequest { context, operation, submitted_at: now, ticket, attempt: None, was_out_of_range: false };
         self.requests.insert(self.next_tag, request);
         self.unsent_tags.insert(self.next_tag);
         self.next_tag.0 += 1;
@@ -175,7 +172,7 @@ impl<C> Forwarder<C> {
         };
         let expiry =
             self.requests.values().next().map(|oldest| oldest.submitted_at + self.io_timeout);
-        [redial_at, self.send_at, expiry].into_iter().flatten().min()
+        [redial_at, self.send_at, self.range_retry_at, expiry].into_iter().flatten().min()
     }
 
     pub fn poll_result(&mut self) -> Option<(C, OperationResult)> {
@@ -191,6 +188,7 @@ impl<C> Forwarder<C> {
     ) {
         self.expire_requests(now, link);
         self.send_at = None;
+        self.range_retry_at.take_if(|retry_at| *retry_at <= now);
         let Some(target) = &self.target else {
             self.unsent_tags.clear();
             let ready = self.requests.extract_if(.., |_, request| request.may_start(false));
@@ -263,7 +261,7 @@ impl<C> Forwarder<C> {
         });
         self.unsent_tags.retain(|tag| {
             let request = self.requests.get_mut(tag).expect("an unsent request has no answer");
-            if !request.may_start(true) {
+            if !request.may_start(true) || (request.was_out_of_range && self.range_retry_at.is_some()) {
                 return true;
             }
             if request.get_repeat().is_some() {
@@ -298,8 +296,19 @@ impl<C> Forwarder<C> {
             }
             (ForwardResponse::Reply(tag, result), _) => {
                 // A request that has timed out is no longer here.
-                let Some(request) = self.requests.get(&tag) else { return Ok(()) };
+                let Some(request) = self.requests.get_mut(&tag) else { return Ok(()) };
+                let bytes = get_byte_range(&request.operation);
+                let has_payload = matches!(request.operation, Operation::Read { .. } | Operation::Write { .. });
+                let is_in_range = bytes.end <= self.size_bytes && !(has_payload && bytes.end - bytes.start > MAX_PAYLOAD_BYTES);
                 let result = match result {
+                    Err(OperationError::OutOfRange) if is_in_range => {
+                        tracing::debug!("destination knows of a resize before the source");
+                        request.attempt.take_if(|attempt| !attempt.is_repeat);
+                        request.was_out_of_range = true;
+                        self.range_retry_at.get_or_insert(now + REDIAL_INTERVAL);
+                        self.unsent_tags.insert(tag);
+                        return Ok(());
+                    }
                     Ok(output) => Ok(output.into_output(&request.operation).ok_or(LinkClosed)?),
                     Err(error) => Err(error),
                 };
@@ -315,4 +324,16 @@ impl<C> Forwarder<C> {
         }
         Ok(())
     }
+}
+
+fn get_byte_range(operation: &Operation) -> Range<u64> {
+    let (offset, length) = match *operation {
+        Operation::Write { offset, ref data, .. } => (offset, data.len() as u64),
+        Operation::Read { offset, length }
+        | Operation::Zero { offset, length, .. }
+        | Operation::BlockStatus { offset, length }
+        | Operation::Diff { offset, length, .. } => (offset, length),
+        Operation::Flush => (0, 0),
+    };
+    offset..offset.saturating_add(length)
 }

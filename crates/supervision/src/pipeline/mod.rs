@@ -165,13 +165,10 @@ impl<C, O: PipelineOutput> Pipeline<C, O> {
             shard_count: config.shard_count,
             io_timeout: config.settings.io_timeout,
         });
-        let ClientSettings { ref forward_target, io_timeout, .. } = config.settings;
+        let PipelineConfig { ref settings, ref write_order, .. } = config;
         // Another connection may still repeat its writes after the volume has moved here.
-        let needs_forwarder = forward_target.is_some() || !config.write_order.end_forwarding();
-        let forwarder = needs_forwarder.then(|| {
-            let (target, order) = (forward_target.clone(), config.write_order.clone());
-            Forwarder::new(now, target, io_timeout, order, waker.clone()).into()
-        });
+        let forwarder = (settings.forward_target.is_some() || !write_order.end_forwarding())
+            .then(|| Forwarder::new(now, settings, write_order.clone(), waker.clone()).into());
         let mut pipeline = Self {
             forwarder,
             output,
@@ -228,8 +225,7 @@ impl<C, O: PipelineOutput> Pipeline<C, O> {
         self.router.set_size(snapshot_size_bytes.unwrap_or(settings.size_bytes));
         self.router.set_io_timeout(settings.io_timeout);
         if let Some(forwarder) = &mut self.forwarder {
-            forwarder.io_timeout = settings.io_timeout;
-            forwarder.set_target(settings.forward_target.clone(), self.output.get_forward_link());
+            forwarder.apply_settings(settings, self.output.get_forward_link());
         }
         let inflight_count = self.count_inflight_requests();
         let join_limiter =
