@@ -215,7 +215,15 @@ pub enum StoreRequest {
     /// the same entries, whenever their garbage collection ran.
     ///
     /// A verifying scan of all blocks also checks and repairs the superblock, the manifest and the log.
-    Scan { tag: Tag, ranges: Vec<BlockRange>, limit: u32, verifies_data: bool },
+    Scan {
+        tag: Tag,
+        ranges: Vec<BlockRange>,
+        limit: u32,
+        verifies_data: bool,
+        /// Only for a verifying scan.
+        #[serde(default, with = "crate::since_v6")]
+        reuse: Option<ReadReuse>,
+    },
     /// Answered by `Blocks`, one block for each key.
     ReadVersions { tag: Tag, keys: Vec<VersionKey> },
     /// Sets or removes versions, and stamps `ranges` with the store's current sequence.
@@ -273,6 +281,23 @@ pub enum StoreResponse {
         tag: Tag,
         reply: StoreReply,
     },
+}
+
+/// Lets a [`StoreRequest::Scan`] skip the shared blocks that another store on the disk has read intact.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReadReuse {
+    pub scope: ReadScope,
+    /// The answer may continue beyond the scan's `limit` up to this many entries, which costs no further read.
+    pub entry_limit: u32,
+}
+
+/// Which reads count.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReadScope {
+    /// Those that started after this store's first scan with this id in this epoch.
+    Check(u64),
+    /// Those of other stores since the start of this store's previous pass.
+    Scrub,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

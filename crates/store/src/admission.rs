@@ -27,6 +27,7 @@ use crate::maintenance::{
 };
 use crate::metadata_check::{leave_damaged_journal, repair_metadata};
 use crate::query::Cut;
+use crate::shared_reads::ReadSession;
 use crate::slot::Slot;
 use crate::space::slots::MemtableKind;
 use crate::superblock::SUPERBLOCK_FILES;
@@ -286,12 +287,17 @@ fn execute_request(context: &Rc<Context>, tasks: &mut Tasks, request: StoreReque
         StoreRequest::ListChanged { tag, since, range } => {
             reply_later!(tag, cut = take_cut(), cut.list_changed(since, range).await);
         }
-        StoreRequest::Scan { tag, ranges, limit, verifies_data } => {
+        StoreRequest::Scan { tag, ranges, limit, verifies_data, reuse } => {
             let starts_pass = verifies_data
                 && ranges.first().is_some_and(|range| range.start == 0 && range.end >= BLOCK_LIMIT);
             let (shared, cut) = (context.clone(), take_cut());
             tasks.spawn_task(context, async move {
-                let reply = cut.scan_ranges(ranges, limit, verifies_data).await?;
+                let session = match reuse.filter(|_| verifies_data) {
+                    Some(reuse) => ReadSession::open(&shared, reuse.scope, starts_pass).await,
+                    None => None,
+                };
+                let reuse = session.as_deref().zip(reuse.map(|reuse| reuse.entry_limit));
+                let reply = cut.scan_ranges(ranges, limit, verifies_data, reuse).await?;
                 if starts_pass {
                     // A checkpoint waits for every cut.
                     drop(cut);

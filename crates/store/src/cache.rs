@@ -13,6 +13,7 @@ use foldhash::fast::FixedState;
 use pipevol_protocol::Checksum;
 
 use crate::envelope::Structure;
+use crate::shared_reads::SharedReads;
 use crate::slot::{SLOT_BYTES, Slot};
 
 const MIN_MEMTABLE_BYTES: u64 = 64 << 10;
@@ -86,6 +87,7 @@ struct Shared {
     client_count: AtomicU64,
     next_client_id: AtomicU64,
     stripes: Vec<Mutex<Stripe>>,
+    shared_reads: SharedReads,
 }
 
 impl Shared {
@@ -115,6 +117,7 @@ impl IndexCache {
             client_count,
             next_client_id,
             stripes,
+            shared_reads: SharedReads::default(),
         }))
     }
 
@@ -150,6 +153,15 @@ impl CacheClient {
         shared.client_count.fetch_add(1, Relaxed);
         let id = shared.next_client_id.fetch_add(1, Relaxed);
         Self { id, shared, file_owners: RefCell::default() }
+    }
+
+    /// Unique among the stores that this process has opened.
+    pub fn get_id(&self) -> u64 {
+        self.id
+    }
+
+    pub fn get_shared_reads(&self) -> &SharedReads {
+        &self.shared.shared_reads
     }
 
     /// Lets the stores that link the immutable index file `number` share its cached objects. They must also have

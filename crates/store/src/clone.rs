@@ -135,6 +135,7 @@ async fn populate_directory(
 
 /// Stops all writes to the files of the committed index, and returns them.
 fn mark_files_shared(context: &Context) -> Vec<FileId> {
+    context.read_sessions.take();
     let mut files = Vec::new();
     let slots = &mut *context.slots.borrow_mut();
     for number in 0..slots.segments.len() {

@@ -14,6 +14,7 @@ use crate::log::Log;
 use crate::log::record::LogOperation;
 use crate::maintenance::PendingMaintenance;
 use crate::scheduler::Scheduler;
+use crate::shared_reads::ReadSessions;
 use crate::slot::SLOT_BYTES;
 use crate::space::budget::SpaceBudget;
 use crate::space::defragmenter::Defragmenter;
@@ -123,6 +124,7 @@ pub struct Context {
     pub damage: RefCell<DamageTracker>,
     pub maintenance: RefCell<PendingMaintenance>,
     pub metadata_files: RefCell<MetadataFiles>,
+    pub read_sessions: RefCell<ReadSessions>,
     running_jobs: [Cell<bool>; 5],
     pub durable_names: RefCell<DurableNames>,
 }
@@ -151,6 +153,7 @@ impl Context {
             damage: RefCell::default(),
             maintenance: RefCell::default(),
             metadata_files: RefCell::default(),
+            read_sessions: RefCell::default(),
             running_jobs: Default::default(),
             durable_names: RefCell::default(),
         }

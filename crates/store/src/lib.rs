@@ -33,6 +33,7 @@ mod recovery;
 mod restoration;
 mod run_list;
 mod scheduler;
+mod shared_reads;
 mod slot;
 mod space;
 pub mod staging;

@@ -28,6 +28,7 @@ use crate::listing::{RangeListing, StepBudget};
 use crate::log::BatchNumber;
 use crate::log::sync::wait_until_held;
 use crate::scheduler::join_all;
+use crate::shared_reads::ReadSession;
 use crate::slot::{SLOT_BYTES, Slot};
 use crate::space::defragmenter::Fragmentation;
 use crate::validation::clamp_range;
@@ -149,24 +150,37 @@ impl Cut {
         Ok(StoreReply::Blocks(read_blocks(&self.context, &locations).await))
     }
 
+    /// `reuse` has the [`pipevol_protocol::ReadReuse::entry_limit`].
     pub async fn scan_ranges(
         &self,
         ranges: Vec<BlockRange>,
         limit: u32,
         verifies_data: bool,
+        reuse: Option<(&ReadSession, u32)>,
     ) -> Result<StoreReply> {
         let policy = if verifies_data { ReadPolicy::Scrub } else { ReadPolicy::Query };
         let clamped = ranges.iter().map(clamp_range).filter(|range| !range.is_empty()).collect();
-        let VersionListing { entries, lost_ranges, is_provisional, end } =
-            self.list_versions(clamped, Some(limit as usize), policy).await?;
+        let entry_limit = reuse.map_or(limit, |(_, entry_limit)| entry_limit.max(limit));
+        let mut listing = self.list_versions(clamped, Some(entry_limit as usize), policy).await?;
         // Another replica may be erased because of this scan.
-        let is_provisional =
-            is_provisional || (verifies_data && self.context.damage.borrow().has_pending_rewrite());
+        listing.is_provisional |=
+            verifies_data && self.context.damage.borrow().has_pending_rewrite();
         let is_verified = |entry: &Entry| verifies_data && entry.location.slot.has_data();
-        let verified = entries.iter().filter(|entry| is_verified(entry));
-        let locations: Vec<_> = verified.map(|entry| entry.location).collect();
-        let mut results =
-            verify_blocks(&self.context, &locations, ReadSource::Device).await.into_iter();
+        let verified = Vec::from_iter(listing.entries.iter().filter(|entry| is_verified(entry)));
+        let locations: Vec<_> = verified.iter().map(|entry| entry.location).collect();
+        let results = match reuse {
+            Some((session, _)) => {
+                let min_end = listing.find_end(limit as usize).unwrap_or(Block::MAX);
+                let min_count = verified.partition_point(|entry| entry.block < min_end);
+                session.verify_prefix(&self.context, &locations, min_count, limit as usize).await
+            }
+            None => verify_blocks(&self.context, &locations, ReadSource::Device).await,
+        };
+        if let Some(unverified_block) = verified.get(results.len()).map(|entry| entry.block) {
+            listing = listing.end_at(unverified_block);
+        }
+        let VersionListing { entries, lost_ranges, is_provisional, end } = listing;
+        let mut results = results.into_iter();
         let entries = entries.iter().map(|entry| {
             let result = if is_verified(entry) { results.next() } else { Some(Ok(true)) };
             ScanEntry {

@@ -64,7 +64,12 @@ pub fn accept_request(
         | StoreRequest::ListDifferences { range, .. } => {
             check_ranges(std::slice::from_ref(range))?;
         }
-        StoreRequest::Scan { ranges, limit, .. } => {
+        StoreRequest::Scan { ranges, limit, reuse, .. } => {
+            let entry_limit = reuse.map_or(0, |reuse| reuse.entry_limit);
+            require!(
+                entry_limit <= MAX_LIST_LENGTH,
+                "scan entry_limit {entry_limit} exceeds {MAX_LIST_LENGTH}"
+            );
             require!(
                 (1..=MAX_LIST_LENGTH).contains(limit),
                 "scan limit {limit} is not in 1..={MAX_LIST_LENGTH}"

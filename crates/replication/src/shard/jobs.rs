@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use pipevol_protocol::{
-    BLOCK_LIMIT, BlockIndex, BlockRange, DiskId, Generation, Mutation, define_counter,
+    BLOCK_LIMIT, BlockIndex, BlockRange, DiskId, Generation, Mutation, ReadScope, define_counter,
 };
 
 use super::broadcast::Broadcast;
@@ -161,7 +161,9 @@ impl JobTable {
     ) {
         let mut planner = match check {
             Check::Verify(_) | Check::BeforeClone(_) => CheckPlanner::default(),
-            Check::BeforeErasure(_) => CheckPlanner::for_repair(),
+            Check::BeforeErasure(id) => {
+                CheckPlanner::for_repair().with_read_scope(ReadScope::Check(id))
+            }
         };
         if let Some(read_members) = read_members {
             planner = planner.with_read_members(read_members);
@@ -187,8 +189,9 @@ impl JobTable {
         entry_interval: Duration,
     ) {
         self.scrub_cursor = first_block;
-        let traversal =
-            build_repair(start, first_block..BLOCK_LIMIT).with_entry_interval(entry_interval);
+        let planner = Planner::Check(CheckPlanner::for_repair().with_read_scope(ReadScope::Scrub));
+        let traversal = Traversal::new(start, planner, first_block..BLOCK_LIMIT)
+            .with_entry_interval(entry_interval);
         self.start_traversal(Purpose::Scrub { entry_interval }, traversal);
     }
 

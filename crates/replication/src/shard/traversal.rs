@@ -4,7 +4,8 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use pipevol_protocol::{
-    BLOCK_LIMIT, BlockIndex, BlockRange, DiskId, Lineage, Sequence, StoreReply, StoreRequest,
+    BLOCK_LIMIT, BlockIndex, BlockRange, DiskId, Lineage, ReadScope, Sequence, StoreReply,
+    StoreRequest,
 };
 
 use super::chunk::{Chunk, ChunkResults, Context, Planner, RebuildPlanner};
@@ -154,7 +155,15 @@ impl Traversal {
         };
         // Only a scan shows where a chunk ends. A prediction lets the next chunk start before that.
         let (covered_block_count, entry_count) = self.scan_density;
-        let predicted_block_count = (covered_block_count * u64::from(entry_limit))
+        // The scans grow while other volumes' checks have read their blocks.
+        let reuse_entry_limit = match self.planner.find_read_scope(context.replicas) {
+            Some(ReadScope::Check(_)) => {
+                (2 * entry_count).min(limits.index_entry_count.into()) as u32
+            }
+            _ => 0,
+        }
+        .max(entry_limit);
+        let predicted_block_count = (covered_block_count * u64::from(reuse_entry_limit))
             .checked_div(entry_count)
             .filter(|_| self.listing.is_none() && self.entry_interval.is_none());
         if predicted_block_count.is_none() && !self.chunks.iter().all(|chunk| chunk.is_delimited) {
@@ -164,7 +173,9 @@ impl Traversal {
         let has_backlog = context.replicas.iter_members().any(|peer| peer.has_disk_backlog);
         let interval_count = entry_limit * if has_backlog { BACKLOG_INTERVAL_FACTOR } else { 1 };
         self.next_chunk_at = context.now + self.entry_interval.unwrap_or_default() * interval_count;
-        Some(Chunk::new(context.now, self.planner.clone(), ranges, entry_limit))
+        let mut chunk = Chunk::new(context.now, self.planner.clone(), ranges, entry_limit);
+        chunk.reuse_entry_limit = reuse_entry_limit;
+        Some(chunk)
     }
 
     /// The versions that the budget lets a new scan read, or `None` while a share is full.

@@ -112,6 +112,7 @@ impl Inspector<'_> {
                 ranges,
                 limit: MAX_TRANSFER_BLOCKS as u32,
                 verifies_data: true,
+                reuse: None,
             };
             let StoreReply::Entries { entries, lost_ranges, end, .. } =
                 store.execute_query(request)?

@@ -361,7 +361,8 @@ fn request_in_a_range_that_only_the_destination_knows_waits_for_the_source() -> 
     let mut simulation = start_used_volume(ClusterConfig::default())?;
     let client = start_migration(&mut simulation, OTHER_CONTROLLER)?;
     simulation.cluster.cut_one_way(NodeId::Manager, CONTROLLER);
-    let request = UpdateVolumeRequest { size_bytes: Some(2 * client.size_bytes), ..Default::default() };
+    let request =
+        UpdateVolumeRequest { size_bytes: Some(2 * client.size_bytes), ..Default::default() };
     simulation.start_admin_request(build_command(VolumeAction::Update(request)));
     simulation.run_for(100 * MILLISECOND)?;
     simulation.cluster.submit_request(&client, build_write(client.size_bytes / BLOCK_BYTES));

@@ -557,7 +557,13 @@ fn listing_answers_after_bounded_work_even_if_it_finds_nothing() {
     let (tag, range) = (Tag(0), 0..128 * MIB / BLOCK_BYTES);
     driver.apply_mutations([Mutation::Trim(range.clone())]);
     for request in [
-        StoreRequest::Scan { tag, ranges: vec![range.clone()], limit: 256, verifies_data: true },
+        StoreRequest::Scan {
+            tag,
+            ranges: vec![range.clone()],
+            limit: 256,
+            verifies_data: true,
+            reuse: None,
+        },
         StoreRequest::ListAllocated { tag, view: View::Head, range: range.clone() },
     ] {
         match driver.send_request(request).unwrap() {
@@ -584,6 +590,7 @@ fn short_listings_together_cover_every_block() {
             ranges: vec![range],
             limit: 999,
             verifies_data: false,
+            reuse: None,
         },
     ];
     for build_request in builders {

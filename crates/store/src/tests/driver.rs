@@ -331,7 +331,8 @@ impl Driver {
         let (mut all, mut range, mut tokens) = (FullScan::default(), ALL_BLOCKS, Vec::new());
         while !range.is_empty() {
             let (ranges, limit) = (vec![range.clone()], MAX_LIST_LENGTH);
-            let request = StoreRequest::Scan { tag: TAG, ranges, limit, verifies_data: true };
+            let request =
+                StoreRequest::Scan { tag: TAG, ranges, limit, verifies_data: true, reuse: None };
             let Some(StoreReply::Entries { entries, lost_ranges, token, end }) =
                 self.send_request(request)?
             else {

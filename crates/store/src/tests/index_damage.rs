@@ -305,6 +305,7 @@ fn random_damage_never_gives_a_wrong_answer_and_leaks_no_space() {
                     ranges: vec![ALL_BLOCKS],
                     limit: 999,
                     verifies_data: false,
+                    reuse: None,
                 };
                 driver.store.handle_request(driver.now, scan);
                 (0..random.random_range(0..150)).for_each(|_| _ = driver.run_step());

@@ -50,8 +50,13 @@ fn failed_read_that_the_metadata_check_no_longer_needs_does_not_fail_the_store()
     driver.send_request(StoreRequest::Checkpoint { tag: TAG }).unwrap();
     driver.is_stalled = |operation| matches!(operation, DiskOperation::Read { file, .. } if *file == get_manifest_files(1)[1]);
     get_manifest_files(1).into_iter().for_each(|file| driver.disk.delete_file(KEY, file));
-    let scan =
-        StoreRequest::Scan { tag: TAG, ranges: vec![ALL_BLOCKS], limit: 9, verifies_data: true };
+    let scan = StoreRequest::Scan {
+        tag: TAG,
+        ranges: vec![ALL_BLOCKS],
+        limit: 9,
+        verifies_data: true,
+        reuse: None,
+    };
     driver.send_request(scan).unwrap();
     let read = driver.pending.pop().expect("the second copy is being read");
     driver.deliver_result(KEY, read.id, Err(DiskError::NotFound));

@@ -170,6 +170,7 @@ fn invalid_requests_are_refused_and_change_nothing() {
         ranges: ranges.into(),
         limit,
         verifies_data: false,
+        reuse: None,
     };
     let reset = |change: fn(&mut ShardState)| {
         let mut state = ShardState::default();

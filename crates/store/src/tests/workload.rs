@@ -46,7 +46,13 @@ impl Workload {
             11..13 => {
                 let (limit, verifies_data) =
                     (self.random.random_range(1..200), self.random.random());
-                StoreRequest::Scan { tag, ranges: self.choose_ranges(), limit, verifies_data }
+                StoreRequest::Scan {
+                    tag,
+                    ranges: self.choose_ranges(),
+                    limit,
+                    verifies_data,
+                    reuse: None,
+                }
             }
             13 => StoreRequest::ReadVersions {
                 tag,

@@ -13,12 +13,12 @@ use std::time::{Duration, Instant};
 
 use pipevol_api::ForwardTarget;
 use pipevol_protocol::{
-    ForwardRequest, ForwardResponse, ForwardedOperation, ForwardedWrite, MAX_PAYLOAD_BYTES, Operation, OperationError,
-    OperationResult, Tag, WriteGeneration,
+    ForwardRequest, ForwardResponse, ForwardedOperation, ForwardedWrite, MAX_PAYLOAD_BYTES,
+    Operation, OperationError, OperationResult, Tag, WriteGeneration,
 };
 
-use super::{ClientSettings, SocketState};
 use super::write_order::{WriteOrder, WriteTicket};
+use super::{ClientSettings, SocketState};
 
 const REDIAL_INTERVAL: Duration = Duration::from_millis(20);
 /// A connection uses a write generation for at least this long. While both hosts write the same blocks, the
@@ -149,8 +149,16 @@ impl<C> Forwarder<C> {
 
     pub fn submit_request(&mut self, now: Instant, context: C, operation: Operation) {
         let is_write = matches!(operation, Operation::Write { .. } | Operation::Zero { .. });
-        let ticket = is_write.then(|| self.order.add_write(get_byte_range(&operation), &self.waker));
-        let request = HeldRequest { context, operation, submitted_at: now, ticket, attempt: None, was_out_of_range: false };
+        let ticket =
+            is_write.then(|| self.order.add_write(get_byte_range(&operation), &self.waker));
+        let request = HeldRequest {
+            context,
+            operation,
+            submitted_at: now,
+            ticket,
+            attempt: None,
+            was_out_of_range: false,
+        };
         self.requests.insert(self.next_tag, request);
         self.unsent_tags.insert(self.next_tag);
         self.next_tag.0 += 1;
@@ -261,7 +269,9 @@ impl<C> Forwarder<C> {
         });
         self.unsent_tags.retain(|tag| {
             let request = self.requests.get_mut(tag).expect("an unsent request has no answer");
-            if !request.may_start(true) || (request.was_out_of_range && self.range_retry_at.is_some()) {
+            if !request.may_start(true)
+                || (request.was_out_of_range && self.range_retry_at.is_some())
+            {
                 return true;
             }
             if request.get_repeat().is_some() {
@@ -298,8 +308,10 @@ impl<C> Forwarder<C> {
                 // A request that has timed out is no longer here.
                 let Some(request) = self.requests.get_mut(&tag) else { return Ok(()) };
                 let bytes = get_byte_range(&request.operation);
-                let has_payload = matches!(request.operation, Operation::Read { .. } | Operation::Write { .. });
-                let is_in_range = bytes.end <= self.size_bytes && !(has_payload && bytes.end - bytes.start > MAX_PAYLOAD_BYTES);
+                let has_payload =
+                    matches!(request.operation, Operation::Read { .. } | Operation::Write { .. });
+                let is_in_range = bytes.end <= self.size_bytes
+                    && !(has_payload && bytes.end - bytes.start > MAX_PAYLOAD_BYTES);
                 let result = match result {
                     Err(OperationError::OutOfRange) if is_in_range => {
                         tracing::debug!("destination knows of a resize before the source");

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use pipevol_protocol::{DiskId, Sequence};
+use pipevol_protocol::{DiskId, ReadScope, Sequence};
 
 use super::{ChunkResults, Context, Plan, ScanRequest};
 use crate::exchange::{CheckSummary, LinkId};
@@ -22,6 +22,8 @@ pub(in crate::shard) struct CheckPlanner {
     target: Option<LinkId>,
     /// The other members list only their indexes, until a scan shows anything but intact, equal versions.
     read_members: Option<BTreeSet<DiskId>>,
+    /// Absent if each replica must read every block itself.
+    read_scope: Option<ReadScope>,
     round_count: usize,
     unrepaired_count: u64,
 }
@@ -37,6 +39,15 @@ impl CheckPlanner {
 
     pub fn with_read_members(self, read_members: BTreeSet<DiskId>) -> Self {
         Self { read_members: Some(read_members), ..self }
+    }
+
+    pub fn with_read_scope(self, read_scope: ReadScope) -> Self {
+        Self { read_scope: Some(read_scope), ..self }
+    }
+
+    /// Absent unless a member shares blocks with another volume.
+    pub(super) fn find_read_scope(&self, replicas: &ReplicaSet) -> Option<ReadScope> {
+        self.read_scope.filter(|_| replicas.iter_members().any(|member| member.shared_bytes > 0))
     }
 
     /// The target is the last.

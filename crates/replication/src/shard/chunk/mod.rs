@@ -12,8 +12,8 @@ mod rebuild_planner;
 use std::time::{Duration, Instant};
 
 use pipevol_protocol::{
-    BlockIndex, BlockRange, Catalog, Generation, LostRange, Mutation, RepairToken, StoreReply,
-    StoreRequest, Tag,
+    BlockIndex, BlockRange, Catalog, Generation, LostRange, Mutation, ReadReuse, ReadScope,
+    RepairToken, StoreReply, StoreRequest, Tag,
 };
 
 pub(super) use self::check_planner::CheckPlanner;
@@ -135,6 +135,10 @@ impl Planner {
         }
     }
 
+    pub fn find_read_scope(&self, replicas: &ReplicaSet) -> Option<ReadScope> {
+        if let Self::Check(planner) = self { planner.find_read_scope(replicas) } else { None }
+    }
+
     fn plan_round(
         &mut self,
         context: &mut Context,
@@ -173,6 +177,8 @@ pub(super) struct Chunk {
     ranges: Vec<BlockRange>,
     /// The first scan ends after this many versions.
     entry_limit: u32,
+    /// See [`ReadReuse::entry_limit`].
+    pub reuse_entry_limit: u32,
     /// The ranges beyond the entry limit of a scan, for the traversal to take back.
     pub excess_ranges: Vec<BlockRange>,
     /// The blocks that the latest scan covered, and the most versions that a replica listed in them.
@@ -191,6 +197,7 @@ impl Chunk {
             planner,
             ranges,
             entry_limit,
+            reuse_entry_limit: entry_limit,
             excess_ranges: Vec::new(),
             scan_density: None,
             state: State::Waiting { until: now },
@@ -268,6 +275,8 @@ impl Chunk {
         // Copies and live writes add versions, and should seldom split the chunk again.
         let limit = if self.is_delimited { 2 * self.entry_limit } else { self.entry_limit };
         let block_count = self.count_blocks().min(self.entry_limit.into());
+        let scope = self.planner.find_read_scope(context.replicas);
+        let reuse = scope.map(|scope| ReadReuse { scope, entry_limit: self.reuse_entry_limit });
         let queries = requests.iter().map(|&ScanRequest { link, verifies_data }| {
             let ranges = self.ranges.clone();
             let query = context.send_query(link, |tag| StoreRequest::Scan {
@@ -275,6 +284,7 @@ impl Chunk {
                 ranges,
                 limit,
                 verifies_data,
+                reuse,
             });
             if verifies_data {
                 context.charge_query(query, DataPath::Disk, block_count);
