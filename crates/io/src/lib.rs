@@ -1,11 +1,13 @@
 //! Event loop, sockets, disks and fault injection.
 
+mod address_space;
 mod buffer_pool;
 mod disk;
 mod event_loop;
 mod network;
 mod stage_latency;
 
+pub use address_space::{hold_address_space, reap_address_space_holder};
 pub use buffer_pool::{fill_pooled_buffer, release_free_memory};
 pub use disk::*;
 pub use event_loop::*;

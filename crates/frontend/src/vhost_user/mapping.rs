@@ -35,6 +35,14 @@ const MAX_EXPORT_MAPPED_BYTES: u64 = MAX_MEMORY_BYTES + ((MAX_REGION_COUNT as u6
 /// this lock, so the handler of a fault can take it.
 static MAPPINGS: Mutex<BTreeMap<usize, (usize, FaultFlag)>> = Mutex::new(BTreeMap::new());
 
+/// The mappings that a handover has passed on. Unmapping them would prolong its pause.
+static INHERITED_MAPPINGS: Mutex<Vec<Arc<Mapping>>> = Mutex::new(Vec::new());
+
+/// Call it if the process continues after [`super::Device::suspend_device`].
+pub fn release_inherited_mappings() {
+    INHERITED_MAPPINGS.lock().unwrap_or_else(PoisonError::into_inner).clear();
+}
+
 fn lock_mappings() -> MutexGuard<'static, BTreeMap<usize, (usize, FaultFlag)>> {
     MAPPINGS.lock().unwrap_or_else(PoisonError::into_inner)
 }
@@ -93,6 +101,10 @@ impl InheritedMapping {
 impl SharedMemory {
     pub fn to_inherited(&self) -> io::Result<InheritedMapping> {
         let source = self.mapping.0.file_offset().expect("the mapping has a file");
+        INHERITED_MAPPINGS
+            .lock()
+            .unwrap_or_else(PoisonError::into_inner)
+            .push(self.mapping.clone());
         Ok(InheritedMapping {
             file: InheritedFile::duplicate_descriptor(source.file())?,
             offset: source.start() + self.start as u64,

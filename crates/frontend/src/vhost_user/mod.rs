@@ -24,7 +24,7 @@ use std::io;
 
 pub use block::{Export, PayloadAllocator};
 pub use device::{Device, InheritedDevice, MAX_QUEUE_COUNT, StartedQueue};
-pub use mapping::MappingQuota;
+pub use mapping::{MappingQuota, release_inherited_mappings};
 pub use message::{InheritedMessage, Message, MessageReader};
 pub use queue::{GuestRequest, Queue, ReplyContext};
 pub use worker::QueueWorker;

@@ -34,6 +34,11 @@ impl LinkConnector {
         Self { encrypts_loopback, runtime: tokio::runtime::Handle::current() }
     }
 
+    /// As [`Self::new`], but the handshakes run on `runtime`.
+    pub fn with_runtime(encrypts_loopback: bool, runtime: tokio::runtime::Handle) -> Self {
+        Self { encrypts_loopback, runtime }
+    }
+
     /// The link queues frames at once. [`Link::receive`] reports a failure to connect.
     pub fn connect(&self, context: &Context, target: LinkTarget) -> Link {
         let mut handshake = JoinSet::new();

@@ -8,6 +8,8 @@ use std::time::{Duration, Instant};
 
 use pipevol_api::NodeAgent;
 use pipevol_files::{claim_inheritance, release_inheritance};
+use pipevol_frontend::vhost_user::release_inherited_mappings;
+use pipevol_io::hold_address_space;
 use pipevol_protocol::VolumeId;
 use pipevol_supervision::{Handover, HandoverAction, HandoverObstacle, HandoverStep};
 use tokio::sync::watch;
@@ -53,10 +55,14 @@ pub async fn serve_volumes(
         supervisor.follow_assignments_during(replacer.wait_for_request(agent)).await;
         tracing::info!("received an order to restart; handing the clients over");
         let cause = match stop_volumes_for_handover(supervisor).await {
-            Ok(inheritance) => {
+            Ok(mut inheritance) => {
                 sleep(SIGNAL_DELIVERY_TIME).await;
+                inheritance.holder_pid = hold_address_space()
+                    .inspect_err(|error| tracing::warn!(%error, "clients wait until this process's memory is freed"))
+                    .ok();
                 let text = release_inheritance(inheritance);
                 let cause = replacer.replace_process(&text);
+                release_inherited_mappings();
                 supervisor.adopt_volumes(claim_inheritance(&text).expect("this process wrote it"));
                 cause
             }

@@ -20,6 +20,9 @@ pub const HANDOVER_FORMAT: u32 = 1;
 #[derive(Default, Serialize, Deserialize)]
 pub struct Inheritance {
     pub volumes: Vec<InheritedVolume>,
+    /// See [`pipevol_io::hold_address_space`].
+    #[serde(default)]
+    pub holder_pid: Option<i32>,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -17,6 +17,7 @@ mod export;
 mod forward_link;
 mod forwarded_task;
 mod handover;
+mod handshake_runtime;
 mod inheritance;
 mod job_throttle;
 mod link_authorization;
@@ -54,6 +55,7 @@ use pipevol_supervision::pipeline::MemoryBudget;
 use self::assignment_cache::AssignmentCache;
 pub use self::handover::ProcessReplacer;
 use self::handover::serve_volumes;
+use self::handshake_runtime::get_handshake_runtime;
 pub use self::inheritance::HANDOVER_FORMAT;
 use self::inheritance::Inheritance;
 use self::listener::SocketDirectory;
@@ -133,7 +135,10 @@ pub async fn run_controller(
         agent: NodeAgent::start(node, cluster, &credential, registration, report)?,
         event_loops: event_loops.into(),
         link_settings: LinkSettings {
-            connector: LinkConnector::new(cluster.encrypt_loopback),
+            connector: LinkConnector::with_runtime(
+                cluster.encrypt_loopback,
+                get_handshake_runtime().clone(),
+            ),
             channel_permits: create_channel_permits(),
             min_channel_count: config.min_channel_count.unwrap_or(0).min(MAX_CHANNEL_COUNT),
         },

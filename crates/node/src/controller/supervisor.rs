@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use pipevol_api::{Assignments, AssignmentsVersion, Claims, NodeAgent, Subject, VolumeAssignment};
-use pipevol_io::{AcceptedLink, LinkListener, lock_mutex};
+use pipevol_io::{AcceptedLink, LinkListener, lock_mutex, reap_address_space_holder};
 use pipevol_protocol::{Epoch, ForwardRequest, VolumeId};
 use pipevol_replication::HostEvidence;
 use pipevol_supervision::{AssignmentTracker, HandoverObstacle, is_cache_confirmed};
@@ -97,6 +97,7 @@ impl Supervisor {
     /// No volume may be running. `inheritance` is from the previous process, or from this one if its
     /// successor did not start.
     pub fn adopt_volumes(&mut self, inheritance: Inheritance) {
+        inheritance.holder_pid.into_iter().for_each(reap_address_space_holder);
         for InheritedVolume { assignment, synced_epoch, exports } in inheritance.volumes {
             let volume = assignment.spec.id;
             synced_epoch.into_iter().for_each(|epoch| self.cache.set_synced_epoch(volume, epoch));

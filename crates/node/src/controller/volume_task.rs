@@ -21,6 +21,7 @@ use super::data_path::{DataPath, DataPathEvent};
 use super::diff_queries::DiffQueries;
 use super::export::ExportSet;
 use super::handover::StepOrder;
+use super::handshake_runtime::get_handshake_runtime;
 use super::inheritance::{InheritedExport, InheritedVolume};
 use super::supervisor::VersionGuard;
 
@@ -271,13 +272,14 @@ impl VolumeTask {
                 DriverAction::Commit(request) => {
                     let agent = self.context.agent.clone();
                     let authorization = self.data_path.authorization.clone();
-                    self.commits.spawn(async move {
+                    let commit = async move {
                         let reply = agent.commit_membership(&request).await?;
                         if let Some(grant) = reply.grant {
                             authorization.set_grant(grant);
                         }
                         Some(reply.outcome)
-                    });
+                    };
+                    self.commits.spawn_on(commit, get_handshake_runtime());
                 }
                 DriverAction::Event(VolumeEvent { kind, message }) => {
                     tracing::info!(?kind, "{message}");
