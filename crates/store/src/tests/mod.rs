@@ -12,5 +12,6 @@ mod journal;
 mod lost_files;
 mod model;
 mod requests;
+mod shared_reads;
 mod staging;
 mod workload;

@@ -19,13 +19,15 @@ const SEED_TIMEOUT: Duration = Duration::from_secs(30);
 /// A new clone waits behind the seeds of its base volume.
 const MAX_QUEUED_SEED_COUNT: usize = 2;
 /// Admission counts only the bytes to copy, but a seeded rebuild reads a sample of each member, and its erasure check
-/// every block. Too many at once each get so little of a busy disk's copy budget that their targets count as slow.
+/// every block that no concurrent check has read. Too many at once each get so little of a busy disk's copy budget that their targets count as slow.
 const MOVE_LIMIT: SeedLimit = SeedLimit { count: 4, interval: Duration::from_secs(60) };
 /// A repair does not wait for erasure checks.
 const REPAIR_LIMIT: SeedLimit = SeedLimit { count: 8, interval: Duration::from_secs(5) };
+/// This many erasure checks count as one rebuild, because they share their reads of the base.
+const CHECKS_PER_REBUILD: usize = 4;
 
 struct SeedLimit {
-    /// Of the busy clones of one base on one disk.
+    /// Of the rebuilds of one base's clones with a member on one disk.
     count: usize,
     /// The base creates one seed at this interval despite `count`, because those may stay busy forever.
     interval: Duration,
@@ -95,10 +97,13 @@ fn is_seed_held(
     let counts =
         cache.entry((base, is_move)).or_insert_with(|| count_busy_clones(cluster, base, is_move));
     let mut members = record.membership.healthy_set.iter();
-    members.any(|disk| counts.get(disk).is_some_and(|count| *count >= limit.count))
+    members.any(|disk| {
+        counts.get(disk).is_some_and(|count| *count >= limit.count * CHECKS_PER_REBUILD)
+    })
 }
 
 /// For each disk, the clones of `base` with a member on it that are being rebuilt, or that have a surplus replica.
+/// The unit is one erasure check.
 fn count_busy_clones(
     cluster: &Cluster,
     base: BaseId,
@@ -109,12 +114,13 @@ fn count_busy_clones(
         let record = &cluster.volumes[id].record;
         let mut disks = record.iter_disks().filter(|disk| !record.awaits_seed(*disk));
         let seeded_count = record.replicas.iter().filter(|replica| !replica.awaits_seed).count();
-        if (includes_checks && seeded_count > record.replica_count.into())
-            || disks.any(|disk| !record.is_member(disk) && cluster.disks[&disk].is_usable())
-        {
-            let members = record.membership.healthy_set.iter();
-            members.for_each(|disk| *counts.entry(*disk).or_default() += 1);
-        }
+        let weight =
+            match disks.any(|disk| !record.is_member(disk) && cluster.disks[&disk].is_usable()) {
+                true => CHECKS_PER_REBUILD,
+                false => usize::from(includes_checks && seeded_count > record.replica_count.into()),
+            };
+        let members = record.membership.healthy_set.iter();
+        members.for_each(|disk| *counts.entry(*disk).or_default() += weight);
     }
     counts
 }
