@@ -7,13 +7,14 @@ import harness
 from harness.guest_machine import GUEST_PROGRAMS, KERNEL_OPTION, find_missing_kernel
 from harness.options import add_option, exit_unless_installed, parse_count
 
-from . import guest, migration, server, services
+from . import guest, libvirt, migration, server, services
 
 SCENARIOS = {
     "server": server.run_scenario,
     "guest": guest.run_scenario,
     "systemd": services.run_scenario,
     "migration": migration.run_guest_scenario,
+    "libvirt": libvirt.run_scenario,
     "move": migration.run_move_scenario,
 }
 UP_ARGUMENTS = ["--encrypt-loopback", "--controllers", "2"]
@@ -42,7 +43,7 @@ def parse_options() -> argparse.Namespace:
     )
     parser.add_argument("--control", action="store_true", help="`migration` moves no volume")
     parser.add_argument(
-        "--degraded", action="store_true", help="`migration` and `move` have a silent stale replica"
+        "--degraded", action="store_true", help="the migrated volumes have a silent stale replica"
     )
     parser.add_argument(
         "--kill-qemu", action="store_true", help="`migration` also kills each QEMU in the middle"
@@ -57,10 +58,12 @@ def parse_options() -> argparse.Namespace:
         add_option(parser, *definition)
     options = parser.parse_args()
     packages = {"fio": "fio"}
-    if options.scenario in ("guest", "systemd", "migration"):
+    if options.scenario in ("guest", "systemd", "migration", "libvirt"):
         packages |= GUEST_PROGRAMS | {"nbd-client": "nbd-client"}
         packages |= find_missing_kernel(options.kernel)
     if options.scenario == "systemd":
         packages |= {"systemctl": "systemd"}
+    if options.scenario == "libvirt":
+        packages |= {"virsh": "libvirt-clients", "libvirtd": "libvirt-daemon-driver-qemu"}
     exit_unless_installed(parser, packages)
     return options

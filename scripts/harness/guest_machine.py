@@ -22,6 +22,7 @@ KERNEL_OPTION = (
 )
 # tools.sh unpacks packages here.
 UNPACKED_ROOT = TARGET_DIRECTORY / "tools/root"
+KERNEL_ARGUMENTS = "console=ttyS0 quiet panic=-1 no_timer_check cryptomgr.notests"
 STEP_TIMEOUT_S = 600
 MODULE_PATTERN = r"(virtio(_ring|_pci.*|_blk|_net)?|(net_)?failover|nbd|xfs|libcrc32c|crc32c_generic|loop|overlay)\.ko.*"
 CONSOLE_TAIL_LENGTH = 1500
@@ -85,7 +86,7 @@ def start_qemu(directory, kernel_path, initramfs_path, device_arguments, memory)
     arguments += ["-object", f"memory-backend-memfd,id=memory,size={memory},share=on"]
     arguments += ["-serial", f"pipe:{directory}/console"]
     arguments += ["-kernel", kernel_path, "-initrd", initramfs_path]
-    arguments += ["-append", "console=ttyS0 quiet panic=-1 no_timer_check cryptomgr.notests"]
+    arguments += ["-append", KERNEL_ARGUMENTS]
     with open(directory / "console.in", "r+b", buffering=0) as console_input:
         with BackgroundCommand(arguments + device_arguments) as qemu:
             yield Guest(qemu, console_input, directory / "console.out")
