@@ -364,7 +364,9 @@ fn request_in_a_range_that_only_the_destination_knows_waits_for_the_source() -> 
     let request =
         UpdateVolumeRequest { size_bytes: Some(2 * client.size_bytes), ..Default::default() };
     simulation.start_admin_request(build_command(VolumeAction::Update(request)));
-    simulation.run_for(100 * MILLISECOND)?;
+    simulation.wait_until(2 * SECOND, "the destination's new size", |simulation| {
+        list_clients(simulation, OTHER_CONTROLLER)[0].size_bytes > client.size_bytes
+    })?;
     simulation.cluster.submit_request(&client, build_write(client.size_bytes / BLOCK_BYTES));
     simulation.run_for(100 * MILLISECOND)?;
     execute_on_client(&mut simulation, &client, build_write(0))?.unwrap();
