@@ -1,0 +1,35 @@
+# Shared reads of a base
+
+## The problem
+
+The clones of a [base](golden-images.md) link the same segment files. The check before an erasure read them again for each clone: a drain of one of 12 disks with 200 clones of 2 GiB read
+about 330 GiB, where the disks hold 22. That drain took 52 s on an idle machine, and the repair of the same disk, which has no such check, 1 s. Each clone's scrub repeated the reads too.
+
+A copy may be erased only after a copy that stays was read from its device during that operation. That rule had to hold unchanged.
+
+## Options
+
+Only the chosen one was built.
+
+| Option | Verdict |
+|---|---|
+| Skip the shared blocks, because the departing disk keeps the base | A clone never repairs itself from a base volume, so its last intact copy of a block could still be erased. |
+| A verified-at time for each file, with a maximum age | Damage since that time goes unseen, and safety would depend on a clock. |
+| Check the base volume once, and let its clones cite that | The manager would have to carry evidence between controllers, and know which blocks each replica really shares. |
+| A store uses another's read, if that started after its own check | **Chosen.** The evidence is the same as from its own read. It helps only checks that overlap, which those of a drain do. |
+
+## The design
+
+Each replica process has one table, keyed by inode and by a group of 64 slots. An entry has the slots that were read intact, and the logical time at which the first of those reads started.
+
+- **A check's first scan** takes the logical time, and lists the store's directory. The listing gives the inodes, and proves that the store still has its links. Without it, a clone whose file was
+  deleted would pass on its sibling's read.
+- **Only immutable files count.** A file must have had several links in that listing, and still be shared. A clone of the store ends its sessions, because that can share a rewritten file again.
+- **A failed read empties its group,** so every other clone reads and repairs that block itself.
+- **Checks form a convoy.** A late one skips quickly until it reaches the first, and then all would read the same blocks at once. A store has no way to wait for another thread, so a scan that finds its
+  next blocks pending reads later ones meanwhile.
+- **Scans grow** from 256 to 2,048 entries while they need no reads. The copy budget charges the reads that a scan may make, so skipped blocks would otherwise cost as many round trips as before.
+- **The scrub** erases nothing, and uses another store's read from its own previous pass on. The store that made a read repeats it in its next pass, so a block is still read once in each pass.
+  If that store is deleted, one interval can last two passes.
+
+The limit on seeds counted a clone in its check like one in its rebuild, so only four checks overlapped on a disk. A check now counts a quarter.
