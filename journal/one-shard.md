@@ -144,7 +144,7 @@ one. The next attempt should hold in the shard, which sees all connections.
 | C | Writes and reads of 256 KiB at depth 16, thousands/s | 6.0, 6.7; 10.4, 8.4 | 5.7, 6.3; 10.5, 10.8 |
 
 At 80,000 writes/s one shard's thread is 77% busy on this CPU, and serves its three links in series. Only 2 of its 12 trials in B had a p99 under 2 ms, and none in C. That rate and that p99 are the customer's requirement, and depth 64
-is the customer's depth, so a quarter of the cores does not pay for them. `experiments/one-shard-default.patch` applies to 7f7fcba. The manager's tests and 243 of 282 end-to-end tests were run with it, and passed.
+is the customer's depth, so a quarter of the cores does not pay for them. [Later changes](slow-writes.md#one-shard-by-default) made one shard the default.
 
 Not built: offloading only one link at this load, onto the NBD task's loop, which is 31% busy.
 

@@ -44,7 +44,7 @@ pub struct CreateVolumeRequest {
     pub replica_count: Option<u8>,
     /// Writes wait while fewer replicas are healthy. The default is 1.
     pub min_replica_count: Option<u8>,
-    /// The default depends on the core counts of the chosen nodes.
+    /// The default is 1.
     pub shard_count: Option<u16>,
     pub io_timeout_ms: Option<u64>,
     pub failure_domain: Option<FailureDomain>,

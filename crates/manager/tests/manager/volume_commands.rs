@@ -99,17 +99,11 @@ fn update_returns_once_the_controller_has_the_new_settings() {
 }
 
 #[test]
-fn default_shard_count_follows_the_smallest_node() {
-    for (core_count, expected_count) in [(3, 1), (8, 2), (128, 2)] {
-        let mut fleet = Fleet::new(1, 1, 1);
-        for (name, core_count) in [("c0", 128), ("r0", core_count)] {
-            fleet.get_node_mut(name).registration.core_count = core_count;
-            fleet.start_node(name);
-        }
-        fleet.run_seconds(1);
-        fleet.create_volume("db", 1).unwrap();
-        assert_eq!(fleet.get_volume("db").shard_count, expected_count);
-    }
+fn volume_has_one_shard_by_default() {
+    let mut fleet = Fleet::new(1, 1, 1);
+    fleet.run_seconds(1);
+    fleet.create_volume("db", 1).unwrap();
+    assert_eq!(fleet.get_volume("db").shard_count, 1);
 }
 
 #[test]

@@ -179,7 +179,7 @@ pub struct CreateArguments {
     /// Writes wait while fewer copies than this are healthy [default: 1]
     #[arg(long, value_name = "N")]
     min_replicas: Option<u8>,
-    /// Number of shards, each of which can use a core [default: 2, or 1 on nodes with under 8 cores]
+    /// Number of independent write sequences, for a higher peak rate at more CPU time [default: 1]
     #[arg(long, value_name = "N")]
     shards: Option<u16>,
     /// How long a request may stall before it fails [default: 30s]

@@ -13,7 +13,7 @@ use pipevol_protocol::{DiskId, DomainHashes};
 
 pub(super) use self::candidate::{Candidate, DiskRank, Exclusion, Load};
 pub use self::ranking::{
-    choose_disk, choose_disks, choose_shard_count, find_store_conflict, rank_controller, rank_disk,
+    choose_disk, choose_disks, find_store_conflict, rank_controller, rank_disk,
     update_node_eligibility,
 };
 pub(super) use self::space_limits::SpaceLimits;

@@ -17,9 +17,6 @@ use crate::rules::term::Term;
 use crate::rules::volumes::Volumes;
 use crate::rules::{images, tombstones};
 
-const CORES_PER_SHARD: usize = 4;
-/// Each further shard adds messages to a batch and syncs to a flush. See `journal/pacing.md`.
-const MAX_DEFAULT_SHARD_COUNT: usize = 2;
 /// A clone shares the blocks of its source, and needs about this fraction of their size for its index.
 const CLONE_INDEX_DIVISOR: u64 = 128;
 
@@ -195,13 +192,6 @@ pub fn find_store_conflict(
         && record.membership.find_unreached_member(disk).is_none();
     let is_blocked = tombstones::is_reuse_blocked(cluster, record, disk);
     is_blocked.then_some(Exclusion::Deleting).or(is_unknown_orphan.then_some(Exclusion::Orphan))
-}
-
-pub fn choose_shard_count(cluster: &Cluster, controller: &str, disks: &[DiskId]) -> u16 {
-    let nodes =
-        disks.iter().map(|disk| cluster.get_disk_node(*disk)).chain([&cluster.nodes[controller]]);
-    let core_count = nodes.map(|node| node.record.registration.core_count).min().unwrap_or(1);
-    (core_count / CORES_PER_SHARD).clamp(1, MAX_DEFAULT_SHARD_COUNT) as u16
 }
 
 pub fn rank_controller(cluster: &mut Cluster, name: &str) {

@@ -30,6 +30,8 @@ use crate::rules::term::Term;
 use crate::rules::write_queue::WriteQueue;
 use crate::rules::{descriptions, images, placement, projects, recovery, repair, tombstones};
 
+/// Each further shard adds messages to a batch and syncs to a flush. See `journal/slow-writes.md`.
+const DEFAULT_SHARD_COUNT: u16 = 1;
 const IO_TIMEOUT_RANGE_MS: RangeInclusive<u64> = 100..=86_400_000;
 
 pub fn create_volume(
@@ -52,15 +54,7 @@ pub fn create_volume(
         (None, None) => {}
     }
     let mut record = build_volume_record(cluster, now, id, request)?;
-    let choose_shard_count = |disks: &[DiskId]| {
-        request
-            .shard_count
-            .unwrap_or_else(|| placement::choose_shard_count(cluster, &record.controller, disks))
-    };
-    // Placement needs an upper bound, which the chosen disks can lower.
-    record.shard_count = choose_shard_count(&[]);
     let disks = placement::choose_disks(cluster, &record, &[], record.replica_count)?;
-    record.shard_count = choose_shard_count(&disks);
     record.replicas = disks.iter().copied().map(ReplicaRecord::new).collect();
     record.membership = Membership::for_new_volume(disks);
     add_volume(cluster, now, record);
@@ -90,6 +84,7 @@ pub fn build_volume_record(
         size_bytes: round_size(request.size_bytes),
         replica_count,
         min_replica_count,
+        shard_count: request.shard_count.unwrap_or(DEFAULT_SHARD_COUNT),
         io_timeout_ms: request.io_timeout_ms.unwrap_or(DEFAULT_IO_TIMEOUT_MS),
         failure_domain: request.failure_domain.unwrap_or_default(),
         labels: merge_labels(cluster, &Labels::new(), &request.labels)?,
