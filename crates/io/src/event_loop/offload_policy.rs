@@ -8,12 +8,15 @@ use std::time::{Duration, Instant};
 use super::Context;
 
 const WINDOW_DURATION: Duration = Duration::from_millis(16);
-/// A task starts to offload at once at this share of one window in its turns.
-const SATURATED_LOAD: f32 = 0.9;
-/// The time constant of the mean load. One pause, or one slice of a checkpoint, hardly changes that.
+/// A task starts to offload at this mean share of its time in its turns. A saturated task can stay
+/// well below 1, because it also waits for the other saturated tasks of its volume.
+const START_LOAD: f32 = 0.75;
+/// The time constant of that mean. One pause, or one slice of a checkpoint, hardly changes it.
 const MEAN_LOAD_DURATION: Duration = Duration::from_millis(64);
-/// A task stops when it and its subtasks stay below this many times its start load for the whole hold time.
-const STOP_LOAD_RATIO: f32 = 1.2;
+/// A task starts at once at this share of one window.
+const SATURATED_LOAD: f32 = 0.9;
+/// It stops when the task and its subtasks stay below this many cores for the whole hold time.
+const STOP_LOAD: f32 = 0.9;
 const MIN_HOLD_DURATION: Duration = Duration::from_millis(200);
 /// The hold time doubles up to this, whenever a stop is followed by a start within `RESTART_PERIOD`.
 const MAX_HOLD_DURATION: Duration = Duration::from_millis(12_800);
@@ -33,7 +36,6 @@ impl Sample {
 }
 
 pub struct OffloadPolicy {
-    start_load: f32,
     /// Of the windows since the task last stopped offloading.
     mean_load: f32,
     window_start: Sample,
@@ -44,11 +46,9 @@ pub struct OffloadPolicy {
 }
 
 impl OffloadPolicy {
-    /// `now` must precede the task's first turn. The task offloads once its turns take the share
-    /// `start_load` of its time.
-    pub fn new(now: Instant, start_load: f32) -> Self {
+    /// `now` must precede the task's first turn.
+    pub fn new(now: Instant) -> Self {
         Self {
-            start_load,
             mean_load: 0.0,
             window_start: Sample { time: now, busy_duration: Duration::ZERO },
             hold_start: None,
@@ -75,7 +75,7 @@ impl OffloadPolicy {
         let load = sample.compute_load_since(window_start);
         let weight = (sample.time - window_start.time).div_duration_f32(MEAN_LOAD_DURATION);
         self.mean_load += weight.min(1.0) * (load - self.mean_load);
-        let is_busy = load >= SATURATED_LOAD || self.mean_load >= self.start_load;
+        let is_busy = load >= SATURATED_LOAD || self.mean_load >= START_LOAD;
         match self.hold_start {
             None if is_busy && has_idle_loop() => {
                 self.hold_duration = match self.stopped_at {
@@ -87,8 +87,7 @@ impl OffloadPolicy {
                 self.hold_start = Some(sample);
             }
             Some(start) if sample.time >= start.time + self.hold_duration => {
-                let stop_load = STOP_LOAD_RATIO * self.start_load;
-                self.hold_start = (sample.compute_load_since(start) >= stop_load).then_some(sample);
+                self.hold_start = (sample.compute_load_since(start) >= STOP_LOAD).then_some(sample);
                 (self.stopped_at, self.mean_load) = (Some(sample.time), 0.0);
             }
             _ => {}
@@ -115,7 +114,7 @@ mod tests {
 
     #[test]
     fn task_offloads_only_while_one_core_is_too_little() {
-        let mut policy = OffloadPolicy::new(Instant::now(), 0.75);
+        let mut policy = OffloadPolicy::new(Instant::now());
         assert!(!run_windows(&mut policy, [0.7, 1.1], 100).contains(&true));
         assert_eq!(policy.poll_timeout(), None);
         assert!(!run_windows(&mut policy, [1.0, 2.5], 100).contains(&false));
@@ -126,7 +125,7 @@ mod tests {
     #[test]
     fn one_busy_window_starts_offloading_only_if_it_saturates_the_task() {
         for (load, is_offloading) in [(0.85, false), (0.95, true)] {
-            let mut policy = OffloadPolicy::new(Instant::now(), 0.75);
+            let mut policy = OffloadPolicy::new(Instant::now());
             run_windows(&mut policy, [0.55, 0.8], 100);
             assert_eq!(run_windows(&mut policy, [load, load], 1), [is_offloading]);
         }
@@ -134,8 +133,7 @@ mod tests {
 
     #[test]
     fn load_between_the_two_limits_seldom_stops_offloading() {
-        let decisions =
-            run_windows(&mut OffloadPolicy::new(Instant::now(), 0.75), [0.8, 0.8], 2000);
+        let decisions = run_windows(&mut OffloadPolicy::new(Instant::now()), [0.8, 0.8], 2000);
         assert_eq!(decisions.windows(2).filter(|pair| pair == &[true, false]).count(), 7);
     }
 
@@ -143,6 +141,6 @@ mod tests {
     fn task_does_not_offload_without_an_idle_loop() {
         let now = Instant::now();
         let sample = Sample { time: now + WINDOW_DURATION, busy_duration: WINDOW_DURATION };
-        assert!(!OffloadPolicy::new(now, 0.75).end_window(sample, || false));
+        assert!(!OffloadPolicy::new(now).end_window(sample, || false));
     }
 }

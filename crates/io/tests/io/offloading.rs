@@ -194,7 +194,7 @@ async fn owner_takes_the_link_from_a_subtask_that_gets_no_turn() {
 fn saturated_task_offloads_until_it_is_idle() {
     let (pool, (sender, decisions)) = (EventLoopPool::new(Some(2)), channel());
     spawn_task(&pool, |context| {
-        let (context, mut policy) = (context.clone(), OffloadPolicy::new(Instant::now(), 0.75));
+        let (context, mut policy) = (context.clone(), OffloadPolicy::new(Instant::now()));
         let mut has_offloaded = false;
         move |_: Vec<()>| match policy.poll_decision(Instant::now(), &context) {
             Some(is_offloading) if is_offloading != has_offloaded => {

@@ -14,9 +14,6 @@ use tokio::sync::mpsc;
 use super::pipeline::ClientInput;
 use super::replica_link::{LinkDialer, ReplicaLink};
 
-/// The task serves its links in series and subtasks do so in parallel, so they pay before it saturates.
-const OFFLOAD_START_LOAD: f32 = 0.6;
-
 pub enum ShardInput {
     Request(ShardRequest),
     Command(ShardCommand),
@@ -136,7 +133,7 @@ impl ShardTask {
             controller: ShardController::new(config.key, config.limits, config.copy_budget.clone()),
             config,
             links: Vec::new(),
-            offload_policy: OffloadPolicy::new(Instant::now(), OFFLOAD_START_LOAD),
+            offload_policy: OffloadPolicy::new(Instant::now()),
             clients: Vec::new(),
             is_exiting: false,
         }

@@ -24,8 +24,6 @@ use super::witness_directory::SharedWitness;
 use crate::link_connections::{ChannelPermit, LinkConnections, LinkFailure};
 use crate::link_timer::LinkTimer;
 
-/// A subtask adds a wake-up to each write, so the store keeps its link until it is nearly saturated.
-const OFFLOAD_START_LOAD: f32 = 0.75;
 const MAX_FRAMES_PER_TURN: usize = 128;
 /// Above what one read returns. A link's subtask can have received several times as many.
 const MAX_BLOCKS_PER_TURN: u64 = 96;
@@ -139,7 +137,7 @@ impl ShardTask {
         Ok(Self {
             staging_hook,
             disk_queue: DiskQueue::new(context, monitor.directory.disk.clone(), config.key, guard)?,
-            offload_policy: OffloadPolicy::new(Instant::now(), OFFLOAD_START_LOAD),
+            offload_policy: OffloadPolicy::new(Instant::now()),
             key: config.key,
             shard: ReplicaShard::new(config),
             summaries,
