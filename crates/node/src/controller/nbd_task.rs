@@ -246,7 +246,8 @@ impl NbdTask {
             self.prover.update_proof(&mut self.socket, &mut self.pipeline, true);
         }
         let mut message_count = 0;
-        while message_count < MAX_REQUESTS_PER_TURN
+        let max_count = MAX_REQUESTS_PER_TURN.min(self.pipeline.get_turn_request_limit());
+        while message_count < max_count
             && self.can_admit_request()
             && let Some(message) = self.take_message()
         {

@@ -136,10 +136,13 @@ fn submit_requests(
     pause: &CopyPause,
 ) -> Result<bool, QueueError> {
     let (started_at, mut taken_bytes) = (Instant::now(), 0);
+    let mut remaining_count = pipeline.get_turn_request_limit();
     while taken_bytes < MAX_BYTES_PER_TURN
+        && remaining_count > 0
         && pipeline.has_capacity(0)
         && let Some(request) = queue.take_request(&BufferPool(pipeline))?
     {
+        remaining_count -= 1;
         taken_bytes += estimate_cost_bytes(&request, queue.get_last_descriptor_count());
         if let GuestRequest::Operation(reply_context, operation) = request {
             // The guest adds requests during this loop, so an earlier instant could precede one.

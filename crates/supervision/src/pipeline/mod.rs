@@ -262,6 +262,11 @@ impl<C, O: PipelineOutput> Pipeline<C, O> {
         self.batcher.get_input_pause_end(now)
     }
 
+    /// See [`WriteBatcher::get_turn_request_limit`].
+    pub fn get_turn_request_limit(&self) -> usize {
+        self.batcher.get_turn_request_limit()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.request_count == 0
     }

@@ -23,6 +23,10 @@ const TARGET_BATCH_BYTES: u64 = 128 << 10;
 const MAX_BATCH_BYTES: u64 = 148 << 10;
 /// The bytes of a larger write cost more than its messages.
 const MAX_PAIRED_WRITE_BYTES: u64 = 16 << 10;
+/// A full queue travels as this many batches, so that the tasks of its volume work at the same time.
+const FULL_QUEUE_BATCH_COUNT: usize = 4;
+/// A smaller batch costs a task more for its messages than for its requests.
+const MIN_SPLIT_REQUEST_COUNT: usize = 16;
 /// The rate is evaluated once in this time.
 const RATE_WINDOW_DURATION: Duration = Duration::from_millis(4);
 /// With fewer requests in one interval, a pause of the input costs more system calls than it saves.
@@ -158,6 +162,14 @@ impl WriteBatcher {
         let may_pause =
             self.has_frequent_requests && !self.was_batch_full && self.urgent_until <= now;
         self.get_hold_end(now).filter(|_| may_pause)
+    }
+
+    /// The frontend should take at most this many requests from the client between two dispatches.
+    #[inline]
+    pub fn get_turn_request_limit(&self) -> usize {
+        self.client_queue
+            .get_full_size()
+            .map_or(usize::MAX, |size| (size / FULL_QUEUE_BATCH_COUNT).max(MIN_SPLIT_REQUEST_COUNT))
     }
 
     /// Writes wait only while earlier requests are in flight.

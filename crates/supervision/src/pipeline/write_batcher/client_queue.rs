@@ -70,6 +70,11 @@ impl ClientQueue {
         self.is_full
     }
 
+    /// The size of the queue, while it is full.
+    pub fn get_full_size(&self) -> Option<usize> {
+        self.size.filter(|_| self.is_full)
+    }
+
     pub fn record_request(&mut self) {
         self.window.request_count += 1;
     }

@@ -279,3 +279,13 @@ fn single_write_waits_until_its_deadline_unless_it_is_large() {
     batcher.record_request(Some(2 * MAX_PAIRED_WRITE_BYTES));
     assert!(batcher.poll_dispatch(deadline));
 }
+
+#[test]
+fn only_a_full_queue_is_split_into_batches() {
+    let cases = [(8, UNLIMITED_RATE, 16), (256, UNLIMITED_RATE, 64), (256, 80_000, usize::MAX)];
+    for (queue_size, rate, expected_limit) in cases {
+        let mut simulation = Simulation::new(queue_size);
+        simulation.run_client(rate, SECOND);
+        assert_eq!(simulation.batcher.get_turn_request_limit(), expected_limit);
+    }
+}
