@@ -10,8 +10,11 @@ use super::balancer::{FULL_LOAD, Load, LoopLoad, TaskLoad};
 use super::pool::TaskId;
 use crate::lock_mutex;
 
-/// A burst on an idle volume has one core for this long.
 const WINDOW_DURATION: Duration = Duration::from_millis(8);
+/// A burst on an idle volume has one core for this long.
+const FIRST_WINDOW_DURATION: Duration = Duration::from_millis(2);
+/// A window is idle if its turns take less than one part in this many of it.
+const IDLE_DIVISOR: u32 = 25;
 /// Tasks are packed by their load over a longer window, so that a short pause does not move them.
 const PACKING_WINDOW_DURATION: Duration = Duration::from_millis(100);
 /// On a shared loop, a short window has this fraction of a task's load, and the previous load has the rest. Otherwise
@@ -22,6 +25,20 @@ pub(super) const MAX_COUNTED_TURN: Duration = Duration::from_millis(2);
 
 fn compute_load(busy: Duration, elapsed: Duration) -> Load {
     (FULL_LOAD as f32 * busy.div_duration_f32(elapsed)) as Load
+}
+
+/// Returns the length of the window after one with turns of `busy` in `elapsed`. It is short after an idle
+/// window, and doubles up to `max_duration`.
+pub(super) fn compute_next_window(
+    busy: Duration,
+    elapsed: Duration,
+    max_duration: Duration,
+) -> Duration {
+    if IDLE_DIVISOR * busy < elapsed {
+        FIRST_WINDOW_DURATION
+    } else {
+        max_duration.min(2 * elapsed)
+    }
 }
 
 struct Window {
@@ -43,6 +60,7 @@ pub(super) struct LoadSample {
 
 pub(super) struct LoadMeter {
     window: Window,
+    window_duration: Duration,
     packing_window: Window,
     previous_loads: HashMap<TaskId, Load>,
 }
@@ -51,6 +69,7 @@ impl LoadMeter {
     pub fn new(now: Instant) -> Self {
         Self {
             window: Window::new(now),
+            window_duration: WINDOW_DURATION,
             packing_window: Window::new(now),
             previous_loads: HashMap::default(),
         }
@@ -69,9 +88,12 @@ impl LoadMeter {
 
     /// Returns a sample if a window has ended.
     pub fn poll_sample(&mut self, now: Instant) -> Option<LoadSample> {
-        if now < self.window.started_at + WINDOW_DURATION {
+        if now < self.window.started_at + self.window_duration {
             return None;
         }
+        let busy = self.window.task_durations.values().sum();
+        self.window_duration =
+            compute_next_window(busy, now - self.window.started_at, WINDOW_DURATION);
         let mut window = std::mem::replace(&mut self.window, Window::new(now));
         for (id, duration) in &window.task_durations {
             *self.packing_window.task_durations.entry(*id).or_default() += *duration;

@@ -6,6 +6,7 @@
 use std::time::{Duration, Instant};
 
 use super::Context;
+use super::load_meter::compute_next_window;
 
 const WINDOW_DURATION: Duration = Duration::from_millis(16);
 /// A task starts to offload at this mean share of its time in its turns. A saturated task can stay
@@ -39,6 +40,7 @@ pub struct OffloadPolicy {
     /// Of the windows since the task last stopped offloading.
     mean_load: f32,
     window_start: Sample,
+    window_duration: Duration,
     /// Present while the task offloads.
     hold_start: Option<Sample>,
     hold_duration: Duration,
@@ -51,6 +53,7 @@ impl OffloadPolicy {
         Self {
             mean_load: 0.0,
             window_start: Sample { time: now, busy_duration: Duration::ZERO },
+            window_duration: WINDOW_DURATION,
             hold_start: None,
             hold_duration: MIN_HOLD_DURATION,
             stopped_at: None,
@@ -59,7 +62,7 @@ impl OffloadPolicy {
 
     /// Call it in each turn. At the end of a window, it returns whether the task offloads in the next.
     pub fn poll_decision(&mut self, now: Instant, context: &Context) -> Option<bool> {
-        (now >= self.window_start.time + WINDOW_DURATION).then(|| {
+        (now >= self.window_start.time + self.window_duration).then(|| {
             let sample = Sample { time: now, busy_duration: context.get_busy_duration() };
             self.end_window(sample, || context.has_idle_loop(now))
         })
@@ -73,7 +76,10 @@ impl OffloadPolicy {
     fn end_window(&mut self, sample: Sample, has_idle_loop: impl FnOnce() -> bool) -> bool {
         let window_start = std::mem::replace(&mut self.window_start, sample);
         let load = sample.compute_load_since(window_start);
-        let weight = (sample.time - window_start.time).div_duration_f32(MEAN_LOAD_DURATION);
+        let elapsed = sample.time - window_start.time;
+        // The mean of a burst does not include the idle time before it.
+        let is_burst = self.window_duration < WINDOW_DURATION;
+        let weight = if is_burst { 1.0 } else { elapsed.div_duration_f32(MEAN_LOAD_DURATION) };
         self.mean_load += weight.min(1.0) * (load - self.mean_load);
         let is_busy = load >= SATURATED_LOAD || self.mean_load >= START_LOAD;
         match self.hold_start {
@@ -92,6 +98,10 @@ impl OffloadPolicy {
             }
             _ => {}
         }
+        self.window_duration = match self.hold_start {
+            Some(_) => WINDOW_DURATION,
+            None => compute_next_window(elapsed.mul_f32(load), elapsed, WINDOW_DURATION),
+        };
         self.hold_start.is_some()
     }
 }
@@ -129,6 +139,18 @@ mod tests {
             run_windows(&mut policy, [0.55, 0.8], 100);
             assert_eq!(run_windows(&mut policy, [load, load], 1), [is_offloading]);
         }
+    }
+
+    #[test]
+    fn burst_after_an_idle_time_starts_offloading_after_a_short_window() {
+        let (start, short_window) = (Instant::now(), WINDOW_DURATION / 8);
+        let mut policy = OffloadPolicy::new(start);
+        let time = start + Duration::from_secs(1);
+        assert!(!policy.end_window(Sample { time, busy_duration: Duration::ZERO }, || true));
+        assert_eq!(policy.window_duration, short_window);
+        let sample = Sample { time: time + short_window, busy_duration: short_window.mul_f32(0.8) };
+        assert!(policy.end_window(sample, || true));
+        assert_eq!(policy.window_duration, WINDOW_DURATION);
     }
 
     #[test]
