@@ -10,6 +10,7 @@ from ..history import Kind, Outcome
 from ..promises import Promise, require_condition
 from ..volume import RecordedVolume
 from .disk_states import GRACE_PERIOD_KEY
+from .random_faults import restart_node
 from .repair_owners import wait_for_repair
 from .upgrades import wait_for_feature_level
 
@@ -31,8 +32,7 @@ def interrupt_evacuation(context: Context) -> None:
         node = generator.choice(
             [name for name in cluster.managers + cluster.controllers if name != SOURCE]
         )
-        cluster.kill_nodes(node)
-        cluster.start_nodes(node)
+        restart_node(context, node)
         try:
             command.wait_for_output()
         except HarnessError as error:

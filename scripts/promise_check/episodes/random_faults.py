@@ -54,10 +54,7 @@ class FaultMixer:
         self._generator.choice((self._cluster.kill_nodes, halt_hosts))(self._select_node())
 
     def _restart_node(self):
-        node = self._select_node()
-        self._cluster.kill_nodes(node)
-        with tolerate_command_failure():
-            self._cluster.spawn_node(node, COMMAND_TIMEOUT_S)
+        restart_node(self._context, self._select_node())
 
     def _pause_node(self):
         self._cluster.pause_nodes(self._select_node())
@@ -116,6 +113,13 @@ def tolerate_command_failure():
         yield
     except HarnessError as error:
         report_progress(str(error))
+
+
+def restart_node(context: Context, node: str) -> None:
+    """Kills and starts it during other faults, which can keep `pipevol up` from returning."""
+    context.cluster.kill_nodes(node)
+    with tolerate_command_failure():
+        context.cluster.spawn_node(node, COMMAND_TIMEOUT_S)
 
 
 def inject_process_fault(context: Context) -> None:

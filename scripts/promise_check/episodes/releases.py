@@ -11,7 +11,7 @@ from ..promises import Promise, Violation, require_condition
 from ..sectors import get_block_sectors
 from ..volume import RecordedVolume
 from .metadata import copy_metadata, recover_with_all_nodes
-from .random_faults import inject_process_fault
+from .random_faults import inject_process_fault, restart_node
 from .upgrades import wait_for_feature_level
 
 OLD_NODE, NEW_NODE = "controller-1", "controller-2"
@@ -38,10 +38,8 @@ def attach_export(context: Context, volume: RecordedVolume, node: str, **body: o
 
 
 def restart_random_nodes(context: Context, nodes: list[str]) -> None:
-    killed_nodes = context.draw_subset(nodes)
-    context.cluster.kill_nodes(*killed_nodes)
-    if killed_nodes:
-        context.cluster.start_nodes(*killed_nodes)
+    for node in context.draw_subset(nodes):
+        restart_node(context, node)
 
 
 @register_episode(Promise.RELEASE, Promise.FENCED_WRITES, weight=3)
