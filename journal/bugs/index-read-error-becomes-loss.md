@@ -46,14 +46,44 @@ scattered blocks is nearly the whole page again.
 **Fix.** The entry now carries the sorted ranges of the repaired blocks, and leaves the blocks between them alone. The log format is unchanged.
 `read_errors_just_after_a_repair_lose_no_block_inside_its_span` was an expected failure, and passes. It costs 8 bytes of memory for each repaired run.
 
-## What remains
+## The repaired blocks themselves
 
-The repaired blocks themselves are still lost on that replica, and are copied again from the replica that they came from. A sole copy loses them for good
-if they came from its own retained runs: that takes two periods of read errors on the same range, and an eviction of the page from the cache between the
-restoration and the checkpoint that it starts. `read_errors_just_after_a_repair_lose_no_repaired_block` is expected to fail.
+These were still lost on that replica. A sole copy lost them for good if they came from its own retained runs, after two periods of read errors on the same range.
 
-| Option, none built | Why not |
+**Cause.** There were two. An unread version could hide a repaired one from some views, so the merge replaced the repaired one by a lost mark and freed its slot. And the prune's result depends on the unread versions, because a `Zero` version
+is dropped only if it hides nothing.
+
+| Option | Verdict |
 |---|---|
 | Let the checkpoint wait for the page | The cost of the second option above. |
 | Look the blocks up at the repair, and log all of their versions | Every later mutation would wait for those index reads, and the log needs an operation that hides the older layers. |
-| Retain the prune with the runs | The manifest would have to store its catalog and the repaired versions, and a restoration would replay them. It is the most promising, and needs a new format. |
+| Keep the pages in memory until the checkpoint | A restart loses them, and a running checkpoint replaces them, so it only shortens the window. |
+| Retain the prune with its catalog, and replay it | Exact in every case. But the active memtable's versions must then be marked without freeing their slots, and that must be undone after a crash, with several ways to free a slot that is in use. |
+| **Retain the repaired versions, where the prune cannot have mattered** | Chosen. It needs no catalog, and no undo beyond the existing one. |
+
+**Fix.** The merge still writes the lost marks, but keeps the slots, and the retained runs take the versions (`index/retained_repairs.rs`). A restoration puts them in place of their marks. A prune changes only `Zero` versions and
+versions that no view sees, and no added version can expose the latter. So a block is retained if the memtable has no trim or removal of it, and it is given up at the restoration if the runs have a `Zero` version that the prune may have dropped.
+The prune of a restoration keeps every `Zero` version, so a sole copy's own versions are always retained again.
+
+The log has one more operation, and the manifest one more list. Both exist only during such a retention, so the format keeps its number.
+
+**Tests.** `read_errors_just_after_a_repair_lose_no_repaired_block` was an expected failure, and passes. `random_read_errors_after_repairs_lose_only_trimmed_or_removed_blocks` compares arbitrary repairs with the model, through three periods of
+errors and power losses. Its first 1,500 seeds retained 1,149 blocks. Each part of the fix was removed in turn:
+
+| Without | First failing seed |
+|---|---|
+| The retention | 14 |
+| The kept slots | 6 |
+| The list in the manifest | 14 |
+| The exception for a trim in the memtable | 19 |
+| The exception for a removal | 76, with a wrong read |
+| The check of the runs' `Zero` versions | None of 1,500, so `trim_that_a_repair_has_dropped_does_not_return_with_its_run` was added, which then reads zeros |
+
+Seed 3267 then found a bug in the first version: a retained version that was no longer canonical left its lost mark behind. A restoration now overwrites such a mark with a `Zero` version, and 20,000 seeds pass.
+
+The check of the runs is stricter after a revert. That part comes from reasoning, and no test needs it.
+
+## What remains
+
+A replica still loses a block that a peer has just repaired, if the block has also been trimmed, if the repair removed a version, or if it arrived while the failing checkpoint ran. The block is copied again from that peer.
+`read_errors_just_after_a_trim_and_a_repair_of_one_block_do_not_lose_it` is expected to fail. The fourth option above would close this.

@@ -14,6 +14,7 @@ use crate::index::lost::LostRanges;
 use crate::index::object::ObjectRef;
 use crate::index::page::MAX_PAGE_ENTRIES;
 use crate::index::retained::RetainedRuns;
+use crate::index::retained_repairs::RetainedRepairs;
 use crate::index::run::{Descriptor, PageRef, Run};
 use crate::index::{BLOCK_LIMIT, Block, Index, SegmentUsage};
 use crate::log::record::LogOperation;
@@ -88,6 +89,12 @@ pub fn check_operation(operation: &LogOperation) -> Result<()> {
             added.iter().try_for_each(|added| check_retained_runs(Structure::LogRecord, added))?;
             is_valid_range(range)
         }
+        LogOperation::RetainRepairs { range, lost_ranges, runs, repairs } => {
+            check_lost_ranges(Structure::LogRecord, lost_ranges, range)?;
+            check_retained_runs(Structure::LogRecord, runs)?;
+            check_retained_repairs(Structure::LogRecord, repairs)?;
+            is_valid_range(range)
+        }
         LogOperation::RestoreVersions { range, entries, .. } => {
             is_valid_range(range) && entries.iter().all(|entry| range.contains(&entry.block))
         }
@@ -145,4 +152,9 @@ pub fn check_retained_runs(structure: Structure, retained: &RetainedRuns) -> Res
     check_lost_ranges(structure, previous_losses, &(0..BLOCK_LIMIT))?;
     let has_pages = runs.iter().all(|run| !run.descriptor.pages.is_empty());
     require(structure, has_pages && runs.len() <= MAX_RUN_COUNT, "an invalid retained run")
+}
+
+pub fn check_retained_repairs(structure: Structure, repairs: &RetainedRepairs) -> Result<()> {
+    let is_valid = are_valid_entries(&repairs.entries, &(0..BLOCK_LIMIT));
+    require(structure, is_valid, "an invalid retained repair")
 }

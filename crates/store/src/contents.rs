@@ -14,6 +14,7 @@ use crate::index::entry::Entry;
 use crate::index::lost::DamageRecord;
 use crate::index::memtable::{Memtable, SweepScope};
 use crate::index::overlay::Prune;
+use crate::index::retained::RetainedRuns;
 use crate::index::visibility::Visibility;
 use crate::index::{BLOCK_LIMIT, Block, Index, get_span};
 use crate::log::record::LogOperation;
@@ -155,10 +156,11 @@ impl StoreContents {
                 if !only_hides_versions(&previous.catalog, &self.visibility.catalog) {
                     let (ranges, lost_ranges) =
                         (Vec::from_iter(once(0..BLOCK_LIMIT)), damage.lost_ranges.clone());
-                    let prune = Prune { ranges, visibility: previous, lost_ranges };
+                    let prune =
+                        Prune { ranges, visibility: previous, lost_ranges, is_repair: false };
                     memtable.add_prune(prune, replaced.position.sequence);
                     Rc::make_mut(&mut self.damage).retained.clear();
-                    self.prune_ranges(memtable, once(0..BLOCK_LIMIT));
+                    self.prune_ranges(memtable, once(0..BLOCK_LIMIT), false);
                 }
                 cost_ns = CATALOG_COST_NS;
             }
@@ -167,7 +169,7 @@ impl StoreContents {
             }
             LogOperation::SetFence(fence) => self.metadata.fence = (**fence).into(),
             LogOperation::SetRecordCopy(bytes) => self.metadata.record_copy.0 = bytes.clone(),
-            LogOperation::Prune(range) => self.prune_ranges(memtable, once(range.clone())),
+            LogOperation::Prune(range) => self.prune_ranges(memtable, once(range.clone()), false),
             LogOperation::ReplaceLostRanges { range, lost_ranges: replacement } => {
                 self.update_lost_ranges(range, |damage, _| {
                     damage.lost_ranges.replace_range(range, replacement);
@@ -180,6 +182,16 @@ impl StoreContents {
                     damage.lost_ranges.replace_range(range, replacement);
                     damage.update_scopes(range, |scope| scope.copy_trims(replacement));
                     damage.retained.extend(added.as_deref().cloned());
+                });
+                cost_ns = CATALOG_COST_NS;
+            }
+            LogOperation::RetainRepairs { range, lost_ranges: replacement, runs, repairs } => {
+                self.update_lost_ranges(range, |damage, _| {
+                    damage.lost_ranges.replace_range(range, replacement);
+                    damage.update_scopes(range, |scope| scope.copy_trims(replacement));
+                    damage
+                        .retained
+                        .push(RetainedRuns { repairs: (**repairs).clone(), ..(**runs).clone() });
                 });
                 cost_ns = CATALOG_COST_NS;
             }
@@ -215,9 +227,9 @@ impl StoreContents {
             .map(|entry| entry.block);
         let mut blocks = Vec::from_iter(blocks);
         blocks.sort_unstable();
-        // A pruned block cannot be restored from an unread index page, so no other block is pruned.
+        // A pruned block cannot always be restored from an unread index page, so no other block is pruned.
         let runs = blocks.chunk_by(|block, next| next - block <= 1);
-        self.prune_ranges(memtable, runs.map(|run| run[0]..run[run.len() - 1] + 1));
+        self.prune_ranges(memtable, runs.map(|run| run[0]..run[run.len() - 1] + 1), true);
         for entry in entries {
             memtable.trimmed_blocks += u64::from(!entry.location.slot.has_data());
             memtable.insert_entry(*entry, stamp);
@@ -232,12 +244,17 @@ impl StoreContents {
     }
 
     /// `ranges` are ascending and disjoint.
-    fn prune_ranges(&self, memtable: &mut Memtable, ranges: impl Iterator<Item = Range<Block>>) {
+    fn prune_ranges(
+        &self,
+        memtable: &mut Memtable,
+        ranges: impl Iterator<Item = Range<Block>>,
+        is_repair: bool,
+    ) {
         let ranges = Vec::from_iter(ranges);
         let Some(span) = get_span(&ranges) else { return };
         let mut lost_ranges = self.damage.lost_ranges.clip_to(&span);
         self.damage.protect_zero_versions(&mut lost_ranges, &span);
-        let prune = Prune { ranges, visibility: self.visibility.clone(), lost_ranges };
+        let prune = Prune { ranges, visibility: self.visibility.clone(), lost_ranges, is_repair };
         memtable.add_prune(prune, self.metadata.state.position.sequence);
     }
 

@@ -6,7 +6,9 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::Result;
-use crate::consistency::{check_index, check_lost_ranges, check_retained_runs, check_state};
+use crate::consistency::{
+    check_index, check_lost_ranges, check_retained_repairs, check_retained_runs, check_state,
+};
 use crate::directory::Directory;
 use crate::disk::{FileCopies, FileId, FileKind};
 use crate::envelope::{OpenedEnvelope, Structure, append_value, start_envelope};
@@ -73,6 +75,9 @@ pub async fn write_manifest(
     if index.has_retained_space {
         append_items(directory.scheduler, &mut buffer, &damage.retained).await;
     }
+    if damage.count_retained_repairs() > 0 {
+        damage.retained.iter().for_each(|runs| append_value(&mut buffer, &runs.repairs));
+    }
     let checksum = Structure::Manifest.seal_envelope(&mut buffer);
     let size_bytes = buffer.len() as u64;
     directory.write_blocks(&get_manifest_files(log_number), 0, buffer).await?;
@@ -120,6 +125,12 @@ pub async fn read_manifest(
     if index.has_retained_space {
         damage.retained = take_items(directory.scheduler, &mut payload).await?;
         damage.retained.iter().try_for_each(|runs| check_retained_runs(structure, runs))?;
+    }
+    if !payload.is_empty() {
+        for runs in &mut damage.retained {
+            runs.repairs = structure.take_value(&mut payload)?;
+            check_retained_repairs(structure, &runs.repairs)?;
+        }
     }
     Ok((Manifest { metadata, damage, index }, second_copy.is_some()))
 }

@@ -327,7 +327,9 @@ impl Cut {
             let later =
                 &window.entries[window.entries.partition_point(|entry| entry.block < block)..];
             let versions = &later[..later.partition_point(|entry| entry.block == block)];
-            self.visibility.find_visible(versions, generation).is_none()
+            // A retained repair can replace a lost mark.
+            let visible = self.visibility.find_visible(versions, generation);
+            visible.is_none_or(|entry| entry.location.slot == Slot::LOST)
         })
     }
 

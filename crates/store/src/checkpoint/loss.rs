@@ -9,10 +9,12 @@ use super::{Checkpoint, append_partition};
 use crate::Result;
 use crate::context::Context;
 use crate::damage::probe_disk;
+use crate::index::entry::Entry;
 use crate::index::lost::LostRanges;
 use crate::index::memtable::{Memtable, MemtableCut};
 use crate::index::reader::ReadPolicy;
 use crate::index::retained::RetainedRuns;
+use crate::index::retained_repairs::{MAX_RETAINED_REPAIR_COUNT, RetainedRepairs};
 use crate::index::window::Layers;
 use crate::index::{Partition, StampedRange};
 use crate::log::record::LogOperation;
@@ -29,6 +31,8 @@ struct References {
 pub(super) struct UnreadPartition {
     pub partition: Partition,
     pub unread_ranges: Vec<StampedRange>,
+    /// The frozen memtable's versions in those ranges that the merge has replaced by lost marks.
+    pub backdated: Vec<Entry>,
 }
 
 /// After a crash in the checkpoint that precedes log `log_number`, the index still has the runs that it
@@ -79,7 +83,7 @@ impl Checkpoint<'_> {
         Ok(())
     }
 
-    /// Moves the ranges that cannot be restored to `damaged_ranges`: a repair or a reset has dropped the
+    /// Moves the ranges that cannot be restored to `damaged_ranges`: a repair or a reset may have dropped
     /// `Zero` versions there that hid only unread versions.
     fn build_retention_operation(&self, unread: UnreadPartition) -> LogOperation {
         let (contents, Partition { range, runs, .. }) =
@@ -91,12 +95,24 @@ impl Checkpoint<'_> {
             lost_ranges.add_damage(damaged, &memtables, catalog);
             scope.extend_scope(&damaged.range, &memtables);
         }
-        let changes = memtables.iter().flat_map(|memtable| memtable.list_range_changes(&range));
-        for change in changes.filter(|change| !change.is_trim()) {
-            for StampedRange { range, stamp } in unread.unread_ranges.iter().cloned() {
-                for blocks in change.iter_affected_ranges(&range) {
-                    scope.remove_range(&blocks);
-                    self.damaged_ranges.borrow_mut().push(StampedRange { range: blocks, stamp });
+        let capacity =
+            MAX_RETAINED_REPAIR_COUNT.saturating_sub(contents.damage.count_retained_repairs());
+        let backdated =
+            if unread.backdated.len() <= capacity { &unread.backdated[..] } else { &[] };
+        let repairs = RetainedRepairs::select(backdated, &self.memtable);
+        // The active memtable's repairs are not in the new index yet, and so cannot be retained.
+        for (memtable, retained) in memtables.iter().zip([&repairs, &RetainedRepairs::default()]) {
+            for change in
+                memtable.list_range_changes(&range).iter().filter(|change| !change.is_trim())
+            {
+                for StampedRange { range, stamp } in unread.unread_ranges.iter().cloned() {
+                    let affected = change.iter_affected_ranges(&range);
+                    for blocks in affected.flat_map(|blocks| retained.list_other_blocks(blocks)) {
+                        scope.remove_range(&blocks);
+                        self.damaged_ranges
+                            .borrow_mut()
+                            .push(StampedRange { range: blocks, stamp });
+                    }
                 }
             }
         }
@@ -104,8 +120,19 @@ impl Checkpoint<'_> {
         let (volume, shard) = (self.context.key.volume, self.context.key.shard);
         tracing::warn!(%volume, %shard, block_count, "store cannot read an index object, and keeps it until it can");
         let (log_number, previous_losses) = (self.frozen.next_log_number, recorded.clip_to(&range));
-        let added = Some(Box::new(RetainedRuns { log_number, runs, scope, previous_losses }));
-        LogOperation::UpdateLostRanges { range, lost_ranges, added }
+        let runs = Box::new(RetainedRuns {
+            log_number,
+            runs,
+            scope,
+            previous_losses,
+            repairs: Default::default(),
+        });
+        match repairs.entries.is_empty() {
+            true => LogOperation::UpdateLostRanges { range, lost_ranges, added: Some(runs) },
+            false => {
+                LogOperation::RetainRepairs { range, lost_ranges, runs, repairs: repairs.into() }
+            }
+        }
     }
 
     fn build_loss_operation(&self, damaged: &StampedRange) -> LogOperation {

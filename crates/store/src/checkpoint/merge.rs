@@ -239,17 +239,23 @@ impl Checkpoint<'_> {
             range.start = layers.list_stamps(range.clone(), Sequence(0), stamps).await?;
         }
         let layers = layers.with_memtables(memtables);
-        let (mut range, mut unread_ranges) = (partition.range.clone(), Vec::new());
+        let (mut range, mut unread_ranges, mut backdated) =
+            (partition.range.clone(), Vec::new(), Vec::new());
         while !range.is_empty() {
             let mut window = layers.read_window(range.clone()).await?;
             if kept_count == 0 {
                 let FrozenState { damage, visibility, .. } = self.frozen;
-                window.apply_losses(
-                    range.start,
-                    &damage.lost_ranges,
-                    memtables,
-                    &visibility.catalog,
-                );
+                let (recorded, catalog) = (&damage.lost_ranges, &visibility.catalog);
+                if window.has_read_error {
+                    backdated.extend(window.apply_temporary_losses(
+                        range.start,
+                        recorded,
+                        memtables,
+                        catalog,
+                    ));
+                } else {
+                    window.apply_losses(range.start, recorded, memtables, catalog);
+                }
                 // A recount merges partitions again, above the runs that this checkpoint has retained.
                 for damage in [damage, &context.contents.borrow().damage] {
                     damage
@@ -305,7 +311,11 @@ impl Checkpoint<'_> {
             self.keep_pages(layers.iter_pages());
             self.has_retained_runs.set(true);
             let partition = partition.clone();
-            self.unread_partitions.borrow_mut().push(UnreadPartition { partition, unread_ranges });
+            self.unread_partitions.borrow_mut().push(UnreadPartition {
+                partition,
+                unread_ranges,
+                backdated,
+            });
         }
         Ok(true)
     }

@@ -17,6 +17,7 @@ pub mod page;
 pub mod page_reuse;
 pub mod reader;
 pub mod retained;
+pub mod retained_repairs;
 pub mod run;
 pub mod run_builder;
 pub mod visibility;

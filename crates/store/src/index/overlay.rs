@@ -33,6 +33,8 @@ pub struct Prune {
     pub ranges: Vec<Range<Block>>,
     pub visibility: Rc<Visibility>,
     pub lost_ranges: LostRanges,
+    /// It precedes the versions of a repair or a restoration.
+    pub is_repair: bool,
 }
 
 impl Prune {

@@ -13,12 +13,14 @@ use serde::{Deserialize, Serialize};
 use super::entry::Entry;
 use super::lost::{DamageRecord, LostRanges};
 use super::reader::ReadPolicy;
+use super::retained_repairs::RetainedRepairs;
 use super::run::Run;
 use super::visibility::Visibility;
 use super::window::{Layers, Window};
 use super::{BLOCK_LIMIT, Block, Partition};
 use crate::Result;
 use crate::context::Context;
+use crate::slot::Slot;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RetainedRuns {
@@ -30,6 +32,9 @@ pub struct RetainedRuns {
     pub scope: LostRanges,
     /// The lost ranges of the partition before this loss.
     pub previous_losses: LostRanges,
+    /// They are newer than the runs. They follow all retained runs in a manifest, if there are any.
+    #[serde(skip)]
+    pub repairs: RetainedRepairs,
 }
 
 impl RetainedRuns {
@@ -41,9 +46,23 @@ impl RetainedRuns {
         losses
     }
 
-    /// Adds the runs' `entries` to `versions`, which are newer, and hides those that were trimmed since.
-    fn add_versions(&self, entries: &[Entry], versions: &mut VersionMap, catalog: &Catalog) {
-        for entry in entries {
+    /// Adds the repairs and the runs' `entries` in `range` to `versions`, which are newer, and hides those that were
+    /// trimmed since.
+    fn add_versions(
+        &self,
+        range: &Range<Block>,
+        entries: &[Entry],
+        versions: &mut VersionMap,
+        catalog: &Catalog,
+    ) {
+        let repaired = self.repairs.find_entries(range);
+        for entry in repaired {
+            let key = (entry.block, entry.generation);
+            if versions.get(&key).is_some_and(|mark| mark.location.slot == Slot::LOST) {
+                versions.remove(&key);
+            }
+        }
+        for entry in repaired.iter().chain(entries) {
             let Some(loss) = self.scope.find_loss(entry.block) else { continue };
             let zeros = loss.iter_trims().map(|trim| Entry::new_zero(entry.block, trim));
             let kept = loss.affects_view(entry.generation, catalog).then_some(*entry);
@@ -63,6 +82,10 @@ impl DamageRecord {
         let extents =
             self.retained.iter().filter_map(|runs| runs.scope.find_extents(&range).first());
         extents.map(|extent| extent.blocks.start.max(start)).min()
+    }
+
+    pub fn count_retained_repairs(&self) -> usize {
+        self.retained.iter().map(|runs| runs.repairs.entries.len()).sum()
     }
 
     pub fn is_retained(&self, block: Block) -> bool {
@@ -122,9 +145,9 @@ impl DamageRecord {
 pub struct Restoration {
     /// The layers that were readable.
     pub layer_count: usize,
-    /// The canonical versions that only those layers have.
+    /// The canonical versions that only those layers have, and `Zero` versions for the lost marks that they supersede.
     pub entries: Vec<Entry>,
-    /// The next layer is corrupt, so it and the older ones can never be restored.
+    /// The next layer is corrupt or ambiguous, so it and the older ones can never be restored.
     pub has_corrupt_layer: bool,
     /// The next layer has a read error.
     pub has_read_error: bool,
@@ -163,6 +186,12 @@ pub async fn restore_window(
             break;
         }
         range.end = first_damaged.map_or(older.end, |blocks| blocks.start);
+        let ambiguous_block = runs.repairs.find_ambiguous_block(&older.entries, visibility);
+        if ambiguous_block == Some(start) {
+            (range.end, restoration.has_corrupt_layer) = (start + 1, true);
+            break;
+        }
+        range.end = range.end.min(ambiguous_block.unwrap_or(BLOCK_LIMIT));
         readable_layers.push((runs, older));
     }
     window.truncate(range.end);
@@ -177,14 +206,25 @@ pub async fn restore_window(
     );
     for (runs, older) in &mut readable_layers {
         older.truncate(range.end);
-        runs.add_versions(&older.entries, &mut versions, catalog);
+        runs.add_versions(&range, &older.entries, &mut versions, catalog);
     }
     window.entries = versions.into_values().collect();
     // The slot of a version that is not canonical may have been freed.
     visibility.retain_canonical(&mut window.entries, 0, &window.lost_ranges, &mut window.garbage);
-    let is_added =
-        |entry: &&Entry| current.binary_search_by_key(&entry.get_key(), Entry::get_key).is_err();
+    let is_added = |entry: &&Entry| {
+        let index = current.binary_search_by_key(&entry.get_key(), Entry::get_key);
+        !index.is_ok_and(|index| current[index] == **entry)
+    };
     restoration.entries = window.entries.iter().filter(is_added).copied().collect();
+    // A lost mark must also go if the repair that it stands for is no longer canonical.
+    let is_dropped_mark = |entry: &&Entry| {
+        entry.location.slot == Slot::LOST
+            && window.entries.binary_search_by_key(&entry.get_key(), Entry::get_key).is_err()
+    };
+    let dropped_marks = current.iter().filter(is_dropped_mark);
+    restoration
+        .entries
+        .extend(dropped_marks.map(|mark| Entry::new_zero(mark.block, mark.generation)));
     restoration.layer_count = readable_layers.len();
     Ok(restoration)
 }

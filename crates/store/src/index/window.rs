@@ -64,6 +64,22 @@ impl Window {
         }
     }
 
+    /// As [`Self::apply_losses`] after a read error. Returns the entries that lost marks have replaced, and keeps
+    /// their slots out of the garbage.
+    pub fn apply_temporary_losses(
+        &mut self,
+        start: Block,
+        recorded: &LostRanges,
+        memtables: &[MemtableCut],
+        catalog: &Catalog,
+    ) -> Vec<Entry> {
+        let (entries, garbage) = (self.entries.clone(), std::mem::take(&mut self.garbage));
+        self.apply_losses(start, recorded, memtables, catalog);
+        self.garbage = garbage;
+        let pairs = std::iter::zip(entries, &self.entries);
+        pairs.filter(|(old, new)| old != *new).map(|(old, _)| old).collect()
+    }
+
     /// Shortens the window to the blocks below `end`.
     pub fn truncate(&mut self, end: Block) {
         self.entries.truncate(self.entries.partition_point(|entry| entry.block < end));

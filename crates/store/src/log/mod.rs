@@ -148,6 +148,7 @@ impl Log {
             | LogOperation::ChangeCatalog(_)
             | LogOperation::ReplaceLostRanges { .. }
             | LogOperation::UpdateLostRanges { .. }
+            | LogOperation::RetainRepairs { .. }
             | LogOperation::RestoreVersions { .. } => {
                 (self.last_change, self.barrier) = (batch, batch)
             }

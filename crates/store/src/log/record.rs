@@ -14,6 +14,7 @@ use crate::index::Block;
 use crate::index::entry::{Entry, Location};
 use crate::index::lost::LostRanges;
 use crate::index::retained::RetainedRuns;
+use crate::index::retained_repairs::RetainedRepairs;
 use crate::stored::{StoredCatalogChange, StoredFence, StoredLineage, StoredState};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -82,6 +83,13 @@ pub enum LogOperation {
         range: Range<Block>,
         layer_count: usize,
         entries: Vec<Entry>,
+    },
+    /// As `UpdateLostRanges`, for runs that are retained together with `repairs`.
+    RetainRepairs {
+        range: Range<Block>,
+        lost_ranges: LostRanges,
+        runs: Box<RetainedRuns>,
+        repairs: Box<RetainedRepairs>,
     },
 }
 

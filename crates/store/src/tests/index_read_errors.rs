@@ -44,6 +44,11 @@ fn cut_power(mut driver: Driver, random: &mut SmallRng) -> Driver {
     reopened
 }
 
+fn cut_power_after_sync(mut driver: Driver, random: &mut SmallRng) -> Driver {
+    driver.send_request(StoreRequest::SyncAll { tag: TAG }).unwrap();
+    cut_power(driver, random)
+}
+
 /// Returns a store whose checkpoint has dropped its unreadable second page.
 fn open_with_retained_page() -> Driver {
     let mut driver = open_indexed(0);
@@ -132,6 +137,16 @@ fn add_bad_pages(driver: &Driver, random: &mut SmallRng) {
     }
 }
 
+fn apply_mutation(driver: &mut Driver, model: &mut Model, mutation: Mutation) {
+    model.apply_mutation(&mutation);
+    driver.apply_mutations([mutation]);
+    // A full memtable waits for the checkpoint's retries.
+    while driver.store.get_progress().held != model.state.position {
+        assert!(driver.fire_timeout());
+        driver.complete_requests();
+    }
+}
+
 /// Each read must return the content of `model`, or an error.
 fn check_reads(driver: &mut Driver, model: &Model, allows_errors: bool) {
     let snapshots = model.state.catalog.snapshots.iter().map(|(id, _)| View::Snapshot(*id));
@@ -164,14 +179,7 @@ fn random_read_errors_lose_nothing_and_leak_no_space() {
         for _ in 0..5 {
             for _ in 0..random.random_range(1..6) {
                 for _ in 0..random.random_range(1..20) {
-                    let mutation = workload.choose_mutation();
-                    model.apply_mutation(&mutation);
-                    driver.apply_mutations([mutation]);
-                    // A full memtable waits for the checkpoint's retries.
-                    while driver.store.get_progress().held != model.state.position {
-                        assert!(driver.fire_timeout());
-                        driver.complete_requests();
-                    }
+                    apply_mutation(&mut driver, &mut model, workload.choose_mutation());
                 }
                 driver.send_request(StoreRequest::SyncAll { tag: TAG }).unwrap();
                 add_bad_pages(&driver, random);
@@ -201,8 +209,13 @@ fn random_read_errors_lose_nothing_and_leak_no_space() {
 
 /// Repairs blocks 8 and 10 of a snapshot, and fails the reads of their page during the next checkpoint.
 fn fail_reads_after_a_repair() -> Driver {
+    fail_reads_after_changes([CREATE_SNAPSHOT])
+}
+
+/// As [`fail_reads_after_a_repair`], for the `mutations` that precede the repair.
+fn fail_reads_after_changes(mutations: impl IntoIterator<Item = Mutation>) -> Driver {
     let mut driver = open_indexed(0);
-    driver.apply_mutations([CREATE_SNAPSHOT]);
+    driver.apply_mutations(mutations);
     let build_version =
         |block| (VersionKey { block, generation: Generation(0) }, BlockRun::Data(get_block(block)));
     let (token, versions) = (FIRST_TOKEN, [8, 10].map(build_version).into());
@@ -228,13 +241,120 @@ fn read_errors_just_after_a_repair_lose_no_block_inside_its_span() {
     assert_eq!(fail_reads_after_a_repair().read_blocks(9..10), [get_content(9)]);
 }
 
-/// See `journal/bugs/index-read-error-becomes-loss.md`.
+#[test]
+fn read_errors_just_after_a_repair_lose_no_repaired_block() {
+    let mut driver = fail_reads_after_a_repair();
+    assert_eq!(driver.read_blocks(8..9), [get_content(8)]);
+    assert_eq!(scan_until_final(&mut driver).lost_ranges, []);
+    check_space_returns(&mut driver);
+}
+
+#[test]
+fn trim_that_a_repair_has_dropped_does_not_return_with_its_run() {
+    let (mut driver, block) = (open_indexed(0), BLOCK_COUNT + 1);
+    // A delta keeps this `Zero` version, although it hides nothing.
+    driver.apply_mutations([CREATE_SNAPSHOT, Mutation::Trim(block..block + 1)]);
+    driver.send_request(StoreRequest::Checkpoint { tag: TAG }).unwrap();
+    let versions =
+        vec![(VersionKey { block, generation: Generation(0) }, BlockRun::Data(get_block(7)))];
+    let repair =
+        StoreRequest::Repair { tag: TAG, token: FIRST_TOKEN, ranges: Vec::new(), versions };
+    driver.send_request(repair).unwrap();
+    assert_eq!(driver.read_blocks(block..block + 1), [get_content(7)]);
+    driver.is_failing = |operation| matches!(operation, DiskOperation::Read { file, .. } if file.kind == FileKind::Index);
+    driver.wait_until_idle();
+    driver.is_failing = |_| false;
+    assert_ne!(driver.read_blocks(block..block + 1), [Some(Content::Zero)]);
+}
+
+/// Open: see `journal/bugs/index-read-error-becomes-loss.md`.
 #[test]
 #[should_panic(expected = "block 8 stays lost")]
-fn read_errors_just_after_a_repair_lose_no_repaired_block() {
-    assert_eq!(
-        fail_reads_after_a_repair().read_blocks(8..9),
-        [get_content(8)],
-        "block 8 stays lost"
-    );
+fn read_errors_just_after_a_trim_and_a_repair_of_one_block_do_not_lose_it() {
+    let mut driver = fail_reads_after_changes([CREATE_SNAPSHOT, Mutation::Trim(8..9)]);
+    let blocks = driver.read_view(View::Snapshot(SNAPSHOT), 8..9);
+    assert_eq!(blocks, [get_content(8)], "block 8 stays lost");
+}
+
+/// Any repair, also one that adds or removes a version, meets read errors, and so do the restorations.
+#[test]
+fn random_read_errors_after_repairs_lose_only_trimmed_or_removed_blocks() {
+    let seed_count =
+        std::env::var("PIPEVOL_STORE_SEEDS").map_or(80, |count| count.parse().unwrap());
+    // In seed 3267, a retained `Zero` version is no longer canonical at its restoration.
+    for seed in (0..seed_count).chain([3267]) {
+        println!("seed {seed}");
+        let random = &mut SmallRng::seed_from_u64(seed);
+        let mut driver = Driver::open(MemoryDisk::default(), choose_options(random)).unwrap();
+        let (mut workload, mut model) =
+            (Workload::new(SmallRng::from_rng(random)), Model::default());
+        let (mut zeroed_ranges, mut repaired_blocks) = (Vec::new(), BTreeSet::new());
+        let mut mutate =
+            |driver: &mut Driver, model: &mut Model, zeroed_ranges: &mut Vec<_>, count| {
+                for _ in 0..count {
+                    let mutation = match workload.random.random_ratio(1, 8) {
+                        true => Mutation::ChangeCatalog(CatalogChange::CreateSnapshot(SnapshotId(
+                            1000 + model.state.position.sequence.0,
+                        ))),
+                        false => workload.choose_mutation(),
+                    };
+                    if let Mutation::Trim(range) = &mutation {
+                        zeroed_ranges.push(range.clone());
+                    }
+                    apply_mutation(driver, model, mutation);
+                }
+            };
+        mutate(&mut driver, &mut model, &mut zeroed_ranges, random.random_range(5..60));
+        let token = scan_until_final(&mut driver).token.unwrap();
+        let keys =
+            Vec::from_iter(model.versions.keys().copied().filter(|_| random.random_ratio(1, 6)));
+        let versions = keys.into_iter().take(6).map(|mut key| {
+            if random.random_ratio(1, 3) {
+                key.generation = Generation(random.random_range(0..=model.state.catalog.head.0));
+            }
+            let run = match random.random_range(0..8) {
+                0 => BlockRun::Absent(1),
+                1 => BlockRun::Zero(1),
+                _ => BlockRun::Data(get_block(random.random())),
+            };
+            zeroed_ranges
+                .extend((!matches!(run, BlockRun::Data(_))).then_some(key.block..key.block + 1));
+            repaired_blocks.insert(key.block);
+            (key, run)
+        });
+        let repair = StoreRequest::Repair {
+            tag: TAG,
+            token,
+            ranges: Vec::new(),
+            versions: versions.collect(),
+        };
+        model.apply_request(&repair);
+        driver.send_request(repair).unwrap();
+        driver.is_failing = is_bad_page_read;
+        for _ in 0..3 {
+            add_bad_pages(&driver, random);
+            driver = cut_power_after_sync(driver, random);
+            mutate(&mut driver, &mut model, &mut zeroed_ranges, random.random_range(0..8));
+            check_reads(&mut driver, &model, true);
+            if random.random() {
+                (0..random.random_range(0..600)).for_each(|_| _ = driver.run_step());
+                driver = cut_power_after_sync(driver, random);
+            }
+            scan_until_final(&mut driver);
+            BAD_PAGES.take();
+            // These reads start a restoration, whose checkpoint meets the next errors.
+            check_reads(&mut driver, &model, true);
+            (0..random.random_range(0..300)).for_each(|_| _ = driver.run_step());
+        }
+        check_reads(&mut driver, &model, true);
+        let scan = scan_until_final(&mut driver);
+        let lost_blocks =
+            BTreeSet::from_iter(scan.lost_ranges.iter().flat_map(|range| range.blocks.clone()));
+        repaired_blocks.retain(|block| zeroed_ranges.iter().any(|range| range.contains(block)));
+        assert!(lost_blocks.is_subset(&repaired_blocks), "{lost_blocks:?}");
+        let is_intact = |entry: &ScanEntry| !lost_blocks.contains(&entry.key.block);
+        let expected = Vec::from_iter(model.list_entries(&ALL_BLOCKS).filter(is_intact));
+        assert_eq!(Vec::from_iter(scan.entries.into_iter().filter(is_intact)), expected);
+        check_space_returns(&mut driver);
+    }
 }
