@@ -58,7 +58,12 @@ Without a timeout, the kernel would wait forever for a controller that is frozen
 
 On 6.12 a resize waits for the outstanding requests, and no device can reconnect meanwhile. If the controller crashed in that instant, a device without a timeout would hang for good, with the lock. The mapper therefore
 sets a timeout for the resize, after a write to sysfs that drains the requests with the short timer. Such a crash then fails that device's requests, and delays the reconnects of the others by up to twice the I/O timeout.
-That case is from the source, and no test reaches it. Every step that drains the queue runs on a thread of its own, because it may need a reconnect to finish.
+
+I aimed at that window: under two verifying loads, each round resized the volume and killed the controller 0 to 1.2 s later. 6.1 passed 20 rounds. 6.12 returned `EIO` in its twelfth, which fits this cause, though
+I kept no kernel log that proves it. One round on each kernel paused for 35 s, as requests have the long timer during a resize. No read returned wrong data. The mapper cannot hold back a device's requests, so it cannot close the window.
+A queue depth of 4 during the resize did not shorten it under emulation (278, 206 and 169 ms, against 371, 164 and 163 ms at depth 128), and was dropped.
+
+Every step that drains the queue runs on a thread of its own, because it may need a reconnect to finish.
 
 ## Other decisions
 

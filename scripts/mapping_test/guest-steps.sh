@@ -181,6 +181,7 @@ grow_volume() {
     size_mib=$(($(cat $ATTRIBUTES/size) / 2048 + 128))
     pipevol volume resize db --size ${size_mib}M > /dev/console
     wait_until has_sector_count $((size_mib * 2048))
+    wait_until has_request_timer
     echo "$DEVICE /mnt ext4 rw 0 0" > /etc/mtab
     resize2fs $DEVICE > /dev/console 2>&1
     [ "$(stat -f -c %b /mnt)" -gt $(((size_mib - 24) * 256)) ]
