@@ -97,6 +97,23 @@ tests:
           - {labels: '{alertname="PipevolDiskSpaceLow", path="/low"}', value: 1}
           - {labels: '{alertname="PipevolDiskMissing", path="/missing"}', value: 1}
 
+  - name: a disk and a cluster that will be full within a week, and a disk that will be later
+    interval: 1m
+    input_series:
+      - *leader
+      - {series: 'pipevol_disk_available_bytes{path="/fast"}', values: 69x31}
+      - {series: 'pipevol_disk_growth_bytes_per_day{path="/fast"}', values: 10x31}
+      - {series: 'pipevol_disk_available_bytes{path="/slow"}', values: 71x31}
+      - {series: 'pipevol_disk_growth_bytes_per_day{path="/slow"}', values: 10x31}
+      - {series: pipevol_cluster_available_bytes, values: 140x31}
+      - {series: pipevol_cluster_growth_bytes_per_day, values: 21x31}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 30m
+        exp_samples:
+          - {labels: '{alertname="PipevolDiskFullSoon", path="/fast"}', value: 1}
+          - {labels: '{alertname="PipevolClusterFullSoon"}', value: 1}
+
   - name: a failed disk and a healthy one
     interval: 1m
     input_series:

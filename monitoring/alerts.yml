@@ -78,6 +78,22 @@ groups:
           summary: "{{ $labels.path }} on {{ $labels.node }} has less than 15% free."
           runbook_url: file:///usr/share/doc/pipevol/docs/runbook.md#full-disk
 
+      - alert: PipevolDiskFullSoon
+        expr: max by (node, path) (7 * pipevol_disk_growth_bytes_per_day - pipevol_disk_available_bytes) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.path }} on {{ $labels.node }} will be full within a week at its present growth."
+          runbook_url: file:///usr/share/doc/pipevol/docs/runbook.md#full-disk
+
+      - alert: PipevolClusterFullSoon
+        expr: max(7 * pipevol_cluster_growth_bytes_per_day - pipevol_cluster_available_bytes) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: The cluster will be full within a week at its present growth.
+          runbook_url: file:///usr/share/doc/pipevol/docs/runbook.md#full-disk
+
       - alert: PipevolDiskFull
         expr: min by (node, path) (pipevol_disk_available_bytes / pipevol_disk_capacity_bytes) < 0.05
         for: 1m

@@ -28,6 +28,7 @@ def main():
     result_log = harness.ResultLog(options.output)
     result_log.append_record({"options": vars(options)})
     skipped_names = [*options.skip, *(() if options.etcd else ETCD_PHASES)]
+    skipped_names += [] if options.chromium else ["page"]
     with contextlib.ExitStack() as cleanup:
         log_directory = cleanup.enter_context(tempfile.TemporaryDirectory())
         archive_path = str(options.output.resolve().with_suffix(".logs"))
@@ -113,6 +114,8 @@ def build_parser():
         ("--replacement-grace", harness.parse_duration, "5s", "replaces the manager's 60 s"),
         ("--timeout", harness.parse_duration, "120s", "the limit on each wait"),
         ("--data-dir", Path, "/dev/shm", "the parent directory of all data"),
+        ("--chromium", Path, None, "the browser of the page phase, which needs Playwright"),
+        ("--screenshots", Path, "target/fleet-test/screenshots", "the page phase's output"),
         ("--output", Path, time.strftime("target/fleet-test/%Y%m%d-%H%M%S.jsonl"), "the records"),
     ):
         add_option(parser, *definition)

@@ -43,6 +43,7 @@ class Fleet:
     def create_cluster(self):
         options = self.options
         up_arguments = [f"--nodes={options.nodes}", f"--controllers={options.controllers}"]
+        up_arguments += ["--fault-injection"] if options.chromium else []
         if options.etcd:
             directory = tempfile.TemporaryDirectory(prefix="pipevol-etcd-", dir=options.data_dir)
             self.etcd = EtcdCluster(self._cleanup.enter_context(directory), self._log_directory)

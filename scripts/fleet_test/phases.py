@@ -8,6 +8,7 @@ import time
 from harness import HarnessError
 
 from .fleet import MIB
+from .page import use_fleet_page
 
 LIST_REPEAT_COUNT = 3
 # Longer than the managers' lease, their node timeout and the replicas' leases.
@@ -190,6 +191,7 @@ PHASES = {
     "steady-state": measure_steady_state,
     "idle": measure_idle_state,
     "restart": restart_cluster,
+    "page": use_fleet_page,
     "kill-node": kill_replica_node,
     "kill-rack": kill_rack,
     "kill-manager": kill_leading_manager,

@@ -232,6 +232,9 @@ pub struct ClusterStatus {
     /// Sums over the disks of the replica nodes that are up.
     pub capacity_bytes: u64,
     pub available_bytes: u64,
+    /// The recent rise of the used space, or 0 if there is none or it has not been observed for long enough.
+    #[serde(default)]
+    pub growth_bytes_per_day: u64,
     /// The sum of the sizes of all placed replicas.
     pub provisioned_bytes: u64,
     #[serde(default)]

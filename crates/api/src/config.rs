@@ -300,6 +300,8 @@ pub struct ManagerPolicy {
     pub min_free_percent: u8,
     /// Limits the total size of a disk's replicas, relative to its capacity. A repair may exceed it.
     pub max_provisioned_percent: Option<u32>,
+    /// The time over which the growth of the disks is measured. The default is six hours.
+    pub growth_window_ms: Option<u64>,
     /// Whether replicas move from filling and loaded disks to the least loaded ones.
     pub rebalancing: bool,
     /// A node renews its certificate at each start, and after each tenth of this time.
@@ -343,6 +345,7 @@ impl Default for ManagerPolicy {
             space_move_percent: 10,
             min_free_percent: 5,
             max_provisioned_percent: None,
+            growth_window_ms: None,
             rebalancing: true,
             certificate_lifetime_ms: 90 * 86_400_000,
         }

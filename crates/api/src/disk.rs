@@ -45,6 +45,9 @@ pub struct DiskInfo {
     pub reason: Option<String>,
     pub capacity_bytes: u64,
     pub available_bytes: u64,
+    /// The recent rise of the used space, or 0 if there is none or it has not been observed for long enough.
+    #[serde(default)]
+    pub growth_bytes_per_day: u64,
     /// The part of `available_bytes` that unfinished rebuilds need.
     #[serde(default)]
     pub reserved_bytes: u64,

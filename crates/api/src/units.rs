@@ -1,6 +1,6 @@
-//! Sizes and durations as they appear on the command line.
+//! Sizes, durations, times and counts as they appear on the command line.
 
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 const PREFIXES: [&str; 6] = ["", "K", "M", "G", "T", "P"];
 const MAX_FRACTION_DIGITS: usize = 15;
@@ -66,6 +66,15 @@ pub fn parse_duration(text: &str) -> Result<Duration, ParseUnitError> {
         Ok(_) => Err(ParseUnitError::DurationOverflow),
         Err(_) => Err(ParseUnitError::InvalidDuration),
     }
+}
+
+pub fn format_time(unix_time_ms: u64) -> String {
+    humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(unix_time_ms)).to_string()
+}
+
+/// Formats a count and a noun whose plural ends in "s".
+pub fn format_count(count: usize, noun: &str) -> String {
+    format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
 }
 
 #[cfg(test)]

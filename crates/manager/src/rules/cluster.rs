@@ -7,6 +7,7 @@ use pipevol_protocol::{DiskId, VolumeId};
 
 use super::event_log::EventLog;
 use super::feature_gate::FeatureGate;
+use super::growth::Growth;
 use super::images::Images;
 use super::nodes::{Disks, Node, Nodes};
 use super::placement::Placement;
@@ -36,6 +37,7 @@ pub struct Cluster {
     pub images: Images,
     pub tombstones: Tombstones,
     pub recovery: Recovery,
+    pub growth: Growth,
     pub projects: Projects,
     pub feature_gate: FeatureGate,
 }
@@ -56,6 +58,7 @@ impl Cluster {
             images: Images::default(),
             tombstones: Tombstones::default(),
             recovery: Recovery::default(),
+            growth: Growth::default(),
             projects: Projects::default(),
             feature_gate: FeatureGate::default(),
         }

@@ -142,6 +142,7 @@ pub fn get_status(cluster: &Cluster) -> ClusterStatus {
         feature_level: cluster.feature_gate.get_level(),
         feature_level_obstacle: find_level_obstacle(cluster),
         recovering_volume_count: cluster.recovery.count_volumes(),
+        growth_bytes_per_day: cluster.growth.get_cluster_bytes_per_day(),
         slow: super::slowness::list_slow_resources(cluster),
         ..ClusterStatus::default()
     };
@@ -236,7 +237,7 @@ fn build_statistics(cluster: &Cluster, now: Instant, volume: &Volume) -> VolumeS
     }
 }
 
-fn describe_node(cluster: &Cluster, node: &Node) -> NodeInfo {
+pub fn describe_node(cluster: &Cluster, node: &Node) -> NodeInfo {
     let registration = &node.record.registration;
     let disks = node.disks.iter().map(|disk| &cluster.disks[disk]);
     let volume_count =

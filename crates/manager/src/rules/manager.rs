@@ -43,6 +43,7 @@ use super::{
 pub struct Manager {
     pub(super) cluster: Cluster,
     queries: Queries,
+    pub(super) trends: super::overview::Trends,
     pub(super) backups: Backups,
     pub(super) schedules: Schedules,
     pub(super) snapshot_groups: SnapshotGroups,
@@ -58,6 +59,7 @@ impl Manager {
         let mut manager = Self {
             cluster: Cluster::new(options, now),
             queries: Queries::default(),
+            trends: Default::default(),
             backups: Backups::default(),
             schedules: Schedules::default(),
             snapshot_groups: SnapshotGroups::default(),
@@ -150,6 +152,8 @@ impl Manager {
             images::sweep_bases(&mut self.cluster, now);
             repair::relieve_filling_disks(&mut self.cluster, now);
             repair::rebalance_replicas(&mut self.cluster, now);
+            super::growth::sample_disks(&mut self.cluster, now);
+            self.trends.sample_volumes(&self.cluster, now);
             self.backups.sweep_jobs(&mut self.cluster, now);
             self.snapshot_groups.sweep_groups(&mut self.cluster, now);
         }

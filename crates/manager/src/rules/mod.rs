@@ -13,6 +13,7 @@
 //! | `images` | Which volumes hold and share each base, and the replicas that await a seed |
 //! | `tombstones` | The orders to delete stores |
 //! | `recovery` | The nodes' evidence, and the volumes in recovery mode |
+//! | `growth` | How fast the disks fill |
 //! | `projects` | Projects, quotas and tokens |
 //! | `feature_gate` | The feature level, which holds back what an older node would drop or misread |
 //!
@@ -27,10 +28,12 @@ mod commands;
 mod descriptions;
 mod event_log;
 mod feature_gate;
+mod growth;
 mod images;
 mod manager;
 mod migration;
 mod nodes;
+mod overview;
 mod placement;
 mod projects;
 mod queries;

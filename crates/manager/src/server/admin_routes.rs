@@ -45,6 +45,7 @@ impl Read<'_, PageQuery> {
 pub fn build_router() -> Router<Arc<Server>> {
     let mut router = DocumentedRouter::new();
     router.add_route::<NoInput, ClusterStatus, _>("getStatus", "GET /v1/status", get_status);
+    router.add_route::<NoInput, Overview, _>("getOverview", "GET /v1/overview", get_overview);
     router.add_read("listEvents", "GET /v1/events", |read: Read<EventQuery>| {
         let mut query = EventQuery {
             project: read.scope.select_project(read.input.project.as_deref())?,
@@ -130,6 +131,9 @@ fn add_volume_routes(router: &mut DocumentedRouter) {
     });
     router.add_read("getVolumeStatistics", &route("GET", "/stats"), |read: Read<NoInput>| {
         read.rules.get_volume_statistics(read.now, &read.names.volume)
+    });
+    router.add_read("getVolumeHistory", &route("GET", "/history"), |read: Read<NoInput>| {
+        read.rules.get_volume_history(read.now, &read.names.volume)
     });
     router.add_read("verifyVolume", &route("POST", "/verify"), |read: Read<NoInput>| {
         read.rules.poll_verify(read.now, &read.names.volume, read.query_id)
@@ -481,6 +485,11 @@ async fn get_status(operator: Operator, _: Input<NoInput>) -> Reply<ClusterStatu
     let Json(status) = operator.poll_rules(|rules, _| Ok(rules.get_status())).await?;
     let metadata_warning = operator.server.store.find_warning().await;
     Ok(Json(ClusterStatus { metadata_warning, ..status }))
+}
+
+async fn get_overview(operator: Operator, _: Input<NoInput>) -> Reply<Overview> {
+    let warning = operator.server.store.find_warning().await;
+    operator.poll_rules(|rules, now| Ok(rules.get_overview(now, warning.clone()))).await
 }
 
 async fn list_node_attachments(

@@ -35,6 +35,7 @@ struct ClusterMetrics {
     event_counts: Vec<(EventKind, u64)>,
     event_times: Vec<(EventKind, u64)>,
     recovering_volume_count: Option<usize>,
+    status: Option<pipevol_api::ClusterStatus>,
     slow_resources: Vec<SlowResource>,
     nodes: Vec<NodeInfo>,
     volumes: Vec<VolumeInfo>,
@@ -63,6 +64,7 @@ pub async fn get_metrics(
             recovering_volume_count: Some(
                 term.call_rules(|rules, _| Ok(rules.count_recovering_volumes())).await?,
             ),
+            status: Some(term.call_rules(|rules, _| Ok(rules.get_status())).await?),
             slow_resources: term.call_rules(|rules, _| Ok(rules.list_slow_resources())).await?,
             nodes: list_all(&term, project, |rules, _, query| rules.list_nodes(query)).await?,
             volumes: [
@@ -107,6 +109,11 @@ async fn list_all<T>(
 impl Collector for ClusterMetrics {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
         self.encode_manager(&mut encoder)?;
+        encode_table(
+            &mut encoder,
+            tables::SPACE,
+            self.status.iter().map(|status| (vec![], status)),
+        )?;
         self.encode_nodes(&mut encoder)?;
         self.encode_disks(&mut encoder)?;
         self.encode_slow_resources(&mut encoder)?;
@@ -137,6 +144,12 @@ mod tables {
         ("recovering_volumes", "Volumes that are newer than the metadata, or may be", Gauge,
             |count| *count as u64),
     ];
+    pub const SPACE: &[Metric<pipevol_api::ClusterStatus>] = &[
+        ("cluster_available_bytes", "Free space of the usable disks", Gauge,
+            |status| status.available_bytes),
+        ("cluster_growth_bytes_per_day", "Recent rise of their used space", Gauge,
+            |status| status.growth_bytes_per_day),
+    ];
     pub const EVENT_TIMES: &[Metric<u64>] = &[
         ("last_event_timestamp_seconds", "When the latest stored event occurred", Gauge, |time| *time),
     ];
@@ -162,6 +175,8 @@ mod tables {
             |disk| disk.state.is_faulty().into()),
         ("disk_capacity_bytes", "Size of the disk", Gauge, |disk| disk.capacity_bytes),
         ("disk_available_bytes", "Free space", Gauge, |disk| disk.available_bytes),
+        ("disk_growth_bytes_per_day", "Recent rise of the used space", Gauge,
+            |disk| disk.growth_bytes_per_day),
         ("disk_provisioned_bytes", "Total size of the placed replicas", Gauge,
             |disk| disk.provisioned_bytes),
         ("disk_orphans", "Stores that the metadata does not account for", Gauge,

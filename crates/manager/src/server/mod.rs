@@ -6,6 +6,7 @@ mod backup_routes;
 mod commit_routes;
 mod connections;
 mod credential_routes;
+mod fleet_page;
 mod long_requests;
 mod metrics;
 mod openapi;
@@ -52,6 +53,7 @@ impl Server {
             .merge(agent_routes::build_router())
             .merge(commit_routes::build_router())
             .layer(map_response_with_state(server.clone(), add_standbys_header))
+            .merge(fleet_page::build_router())
             .route("/metrics", get(metrics::get_metrics))
             .route("/health/live", get(async || Json("live")))
             .route("/health/leader", get(check_leadership))

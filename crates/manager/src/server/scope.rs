@@ -29,6 +29,7 @@ const PROJECT_ROUTES: &[(&str, &str)] = &[
     ("GET POST", "/v1/volumes"),
     ("GET PATCH DELETE", "/v1/volumes/{volume}"),
     ("GET", "/v1/volumes/{volume}/stats"),
+    ("GET", "/v1/volumes/{volume}/history"),
     ("POST", "/v1/volumes/{volume}/verify"),
     ("POST", "/v1/volumes/{volume}/attach"),
     ("POST", "/v1/volumes/{volume}/detach"),

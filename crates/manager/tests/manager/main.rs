@@ -19,6 +19,7 @@ mod joins;
 mod maintenance;
 mod metadata_damage;
 mod metadata_store;
+mod overview;
 mod random_faults;
 mod recovery;
 mod recovery_evidence;

@@ -73,20 +73,17 @@ fn print_volumes(volumes: &[VolumeStatistics]) {
     table.print();
 }
 
-/// A stall barely moves a mean, so the longest round trip decides first.
 fn describe_slowest_replica(replicas: &[NodeReplicaStatistics]) -> Option<String> {
-    let get_delays = |replica: &&NodeReplicaStatistics| {
-        let ReplicaLatencies { write, sync } = replica.recent_latencies;
-        let exceeded_bound_us = write.get_exceeded_bound_us().max(sync.get_exceeded_bound_us());
-        (exceeded_bound_us, write.get_mean_us() + sync.get_mean_us())
-    };
     let is_measured =
         |replica: &&NodeReplicaStatistics| replica.recent_latencies != ReplicaLatencies::default();
     let mut lagging = replicas.iter().filter(|replica| replica.statistics.lag_count > 0);
     if let Some(replica) = lagging.find(|replica| !is_measured(replica)) {
         return Some(format!("{}: no reply, lag {}", replica.node, replica.statistics.lag_count));
     }
-    let replica = replicas.iter().filter(is_measured).max_by_key(get_delays)?;
+    let replica = replicas
+        .iter()
+        .filter(is_measured)
+        .max_by_key(|replica| pipevol_api::rank_latencies(replica.recent_latencies))?;
     let [write, sync] = format_round_trips(replica.recent_latencies);
     Some(format!("{}: write {write}, sync {sync}", replica.node))
 }

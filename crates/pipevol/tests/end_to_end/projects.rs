@@ -12,12 +12,12 @@ use crate::harness::*;
 
 /// The operations that a project's token may call. Its role then decides by the method.
 const PROJECT_OPERATIONS: &str = "listProjects listEvents listVolumeStatistics listVolumes createVolume getVolume
-    updateVolume deleteVolume getVolumeStatistics verifyVolume attachVolume detachVolume releaseVolume commitMigration
+    updateVolume deleteVolume getVolumeStatistics getVolumeHistory verifyVolume attachVolume detachVolume releaseVolume commitMigration
     abortMigration listSnapshots listAllSnapshots createSnapshot createSnapshotGroup getSnapshotDiff deleteSnapshot
     revertSnapshot attachSnapshot detachSnapshot cloneSnapshot listImages getImage createImage deleteImage listSchedules
     createSchedule runSchedule deleteSchedule listBackupTargets startBackup listBackups startRestore verifyBackup
     deleteBackup listBackupJobs getBackupJob cancelBackupJob";
-const CLUSTER_OPERATIONS: &str = "getStatus createBackup createJoinToken getRecoveryPlan recoverMetadata createProject
+const CLUSTER_OPERATIONS: &str = "getStatus getOverview createBackup createJoinToken getRecoveryPlan recoverMetadata createProject
     updateProject deleteProject listTokens createToken revokeToken salvageVolume acceptLoss listBaseVolumes listNodes
     checkStop getNode listNodeAttachments createPluginCredential getDrainProgress cordonNode uncordonNode drainNode
     startMaintenance restartNode evacuateNode removeNode confirmHost deleteOrphans setFaults addDisk getDiskDrainProgress

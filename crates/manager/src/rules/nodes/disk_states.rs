@@ -141,6 +141,7 @@ pub fn describe_disk(cluster: &Cluster, disk: &Disk) -> DiskInfo {
         reason,
         capacity_bytes: disk.report.as_ref().map_or(0, |report| report.capacity_bytes),
         available_bytes: disk.report.as_ref().map_or(0, |report| report.available_bytes),
+        growth_bytes_per_day: cluster.growth.get_disk_bytes_per_day(record.id),
         reserved_bytes: cluster.repair.get_reserved_bytes(record.id),
         provisioned_bytes: disk.provisioned_bytes,
         replica_count: disk.volumes.len(),

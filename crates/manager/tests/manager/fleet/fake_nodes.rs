@@ -356,7 +356,7 @@ impl Fleet {
                 replicas: replicas.collect(),
             },
             evidence: None,
-            counters: IoCounters::default(),
+            counters: self.io_counters.get(&volume.spec.id).cloned().unwrap_or_default(),
             exports: exports.collect(),
             query_results: query_results.collect(),
         }

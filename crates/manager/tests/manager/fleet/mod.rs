@@ -64,6 +64,7 @@ pub struct Fleet {
     pub cut_links: BTreeSet<(String, String)>,
     /// The write latency of each controller node that has clients.
     pub write_latencies: BTreeMap<String, Duration>,
+    pub io_counters: BTreeMap<VolumeId, IoCounters>,
     /// The fence that the stores of each disk report.
     pub fences: BTreeMap<DiskId, Epoch>,
     /// What each store holds.
@@ -115,6 +116,7 @@ impl Fleet {
             slow_disks: BTreeMap::new(),
             cut_links: BTreeSet::new(),
             write_latencies: BTreeMap::new(),
+            io_counters: BTreeMap::new(),
             fences: BTreeMap::new(),
             record_copies: BTreeMap::new(),
         };
