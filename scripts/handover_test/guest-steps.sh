@@ -81,7 +81,7 @@ run_pipevol() {
 start_services() {
     run_as_pipevol cluster init --host guest --ip 127.0.0.1
     run_beside_systemd /usr/sbin/systemctl start pipevol@manager
-    until token=$(run_pipevol cluster token); do sleep 1; done
+    until token=$(run_pipevol cluster token --max-nodes 2); do sleep 1; done
     for role in replica controller; do
         run_as_pipevol node join https://127.0.0.1:7400 --token "$token" --role $role --host guest --ip 127.0.0.1
         run_beside_systemd /usr/sbin/systemctl start pipevol@$role

@@ -64,7 +64,7 @@ class Deployment:
 
     def _request_join_token(self):
         with contextlib.suppress(HarnessError):
-            return self.run_command("cluster", "token")
+            return self.run_command("cluster", "token", f"--max-nodes={len(NODE_NAMES)}")
 
 
 def get_role(node_name):

@@ -9,7 +9,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ApiError, CertificateAuthority, ErrorCode, JoinScope, JoinToken, NodeRole, PluginCredential,
+    ApiError, CertificateAuthority, ErrorCode, JoinClaims, JoinToken, NodeRole, PluginCredential,
     Subject, TokenClaims, TokenInfo,
 };
 
@@ -78,7 +78,7 @@ pub enum Principal {
     Token(TokenClaims),
     Node(NodeIdentity),
     NodePlugin(NodeIdentity),
-    JoiningNode(JoinScope),
+    JoiningNode(JoinClaims),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -166,10 +166,10 @@ impl ManagerCredentials {
 
     pub fn issue_join_token(
         &self,
-        scope: &JoinScope,
+        claims: &JoinClaims,
         expires_at_ms: u64,
     ) -> Result<JoinToken, ApiError> {
-        let claims = format!("{JOIN_CLAIMS_PREFIX}{scope}:{expires_at_ms}");
+        let claims = format!("{JOIN_CLAIMS_PREFIX}{claims}:{expires_at_ms}");
         let fingerprint = self.authority.compute_fingerprint()?;
         let token = Secret(format!("{fingerprint}:{claims}:{}", self.sign_claims(&claims).0));
         Ok(JoinToken { token, expires_at_ms })
@@ -205,9 +205,9 @@ impl ManagerCredentials {
         let Some(join_claims) = claims.strip_prefix(JOIN_CLAIMS_PREFIX) else {
             return NodeIdentity::parse(claims).map(Principal::Node);
         };
-        let (scope, expires_at_ms) = join_claims.rsplit_once(':')?;
+        let (claims, expires_at_ms) = join_claims.rsplit_once(':')?;
         let is_current = get_unix_time_ms() < expires_at_ms.parse::<u64>().ok()?;
-        JoinScope::parse(scope).filter(|_| is_current).map(Principal::JoiningNode)
+        JoinClaims::parse(claims).filter(|_| is_current).map(Principal::JoiningNode)
     }
 
     fn sign_claims(&self, claims: &str) -> Secret {

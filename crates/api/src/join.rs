@@ -1,6 +1,7 @@
 //! How a new node gets its first credential.
 
 use std::fmt;
+use std::num::NonZeroU32;
 use std::time::Duration;
 
 use pipevol_protocol::ClusterId;
@@ -39,7 +40,7 @@ impl fmt::Display for JoinScope {
 }
 
 impl JoinScope {
-    pub(crate) fn parse(text: &str) -> Option<Self> {
+    fn parse(text: &str) -> Option<Self> {
         match text {
             "nodes" => Some(Self::NewNodes),
             "managers" => Some(Self::NewManagers),
@@ -54,6 +55,34 @@ pub struct JoinTokenRequest {
     pub scope: JoinScope,
     /// The default is 15 minutes, and the limit is 24 hours.
     pub lifetime_ms: Option<u64>,
+    /// How many nodes it admits. The default is 1.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub node_count: Option<NonZeroU32>,
+}
+
+/// What a manager has signed in a join token.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct JoinClaims {
+    pub id: u64,
+    pub node_count: u32,
+    pub scope: JoinScope,
+}
+
+impl fmt::Display for JoinClaims {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:x}:{}:{}", self.id, self.node_count, self.scope)
+    }
+}
+
+impl JoinClaims {
+    pub(crate) fn parse(text: &str) -> Option<Self> {
+        let [id, node_count, scope] = Vec::from_iter(text.split(':')).try_into().ok()?;
+        Some(Self {
+            id: u64::from_str_radix(id, 16).ok()?,
+            node_count: node_count.parse().ok()?,
+            scope: JoinScope::parse(scope)?,
+        })
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]

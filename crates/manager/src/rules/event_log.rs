@@ -51,6 +51,12 @@ impl EventLog {
         self.events.get(self.executed_requests.get(request_id)?)
     }
 
+    pub fn count_requests(&self, id_prefix: &str) -> usize {
+        let ids =
+            self.executed_requests.range::<str, _>((Bound::Included(id_prefix), Bound::Unbounded));
+        ids.take_while(|(id, _)| id.starts_with(id_prefix)).count()
+    }
+
     pub fn insert_event(&mut self, event: Event) {
         if let Some(request_id) = &event.request_id {
             self.executed_requests.insert(request_id.clone(), event.id);
@@ -111,8 +117,16 @@ fn belongs_to_project(event: &Event, project: &str) -> bool {
     }
 }
 
-pub fn record_audit_event(cluster: &mut Cluster, now: Instant, actor: String, message: String) {
+pub fn record_audit_event(
+    cluster: &mut Cluster,
+    now: Instant,
+    actor: String,
+    request_id: Option<String>,
+    message: String,
+) {
     cluster.write_queue.start_group();
     let event = cluster.build_event(now, EventKind::Audit, None, None, message);
-    cluster.event_log.append_event(Event { actor: Some(actor), ..event }, &mut cluster.write_queue);
+    cluster
+        .event_log
+        .append_event(Event { actor: Some(actor), request_id, ..event }, &mut cluster.write_queue);
 }

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use pipevol_api::{
     ApiError, Assignments, AssignmentsVersion, ClusterStatus, DiffPage, DiffQuery, DrainProgress,
-    Event, EventKind, EventQuery, Heartbeat, ImageInfo, JoinRequest, JoinScope, NodeAttachments,
+    Event, EventKind, EventQuery, Heartbeat, ImageInfo, JoinClaims, JoinRequest, NodeAttachments,
     NodeIdentity, NodeInfo, PageQuery, RecoveryPlan, Registration, ReplicaDeletion, SlowResource,
     SnapshotInfo, SnapshotQuery, StageInfo, StopCheck, StopQuery, VolumeInfo, VolumeSnapshot,
     VolumeStatistics,
@@ -292,15 +292,25 @@ impl Manager {
         self.cluster.nodes.may_be_isolated()
     }
 
+    pub fn record_join_token(
+        &mut self,
+        now: Instant,
+        actor: String,
+        claims: &JoinClaims,
+        lifetime_ms: u64,
+    ) {
+        nodes::record_join_token(&mut self.cluster, now, actor, claims, lifetime_ms);
+    }
+
     /// Returns the identity for the node's certificate. The node gets a record when it registers.
     pub fn admit_node(
         &mut self,
         now: Instant,
         actor: String,
-        scope: &JoinScope,
+        claims: &JoinClaims,
         request: &JoinRequest,
     ) -> Result<NodeIdentity, ApiError> {
-        nodes::admit_node(&mut self.cluster, now, actor, scope, request)
+        nodes::admit_node(&mut self.cluster, now, actor, claims, request)
     }
 
     pub fn check_credential(&self, identity: &NodeIdentity) -> Result<(), ApiError> {
@@ -412,7 +422,7 @@ impl Manager {
 
     /// Audits a request that changes no record.
     pub fn record_audit_event(&mut self, now: Instant, actor: String, message: String) {
-        event_log::record_audit_event(&mut self.cluster, now, actor, message)
+        event_log::record_audit_event(&mut self.cluster, now, actor, None, message)
     }
 
     /// Starts a comparison of the replicas. Repeat the call with the same random `query_id` while

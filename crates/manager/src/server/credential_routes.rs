@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use axum::Json;
 use pipevol_api::{
-    ApiError, Claims, ErrorCode, JoinReply, JoinRequest, JoinScope, JoinToken, JoinTokenRequest,
-    ManagerConfig, NodeIdentity, NodeRole, PluginCredential, Renewal, Subject, get_unix_time_ms,
-    validate_name,
+    ApiError, Claims, ErrorCode, JoinClaims, JoinReply, JoinRequest, JoinScope, JoinToken,
+    JoinTokenRequest, ManagerConfig, NodeIdentity, NodeRole, PluginCredential, Renewal, Subject,
+    get_unix_time_ms, validate_name,
 };
 
 use super::request::{Input, JoinCall, NoInput, NodeCall, Operator, Reply};
@@ -18,7 +18,7 @@ const RENEWALS_PER_LIFETIME: u64 = 10;
 
 pub async fn create_join_token(
     operator: Operator,
-    Input(JoinTokenRequest { scope, lifetime_ms }): Input<JoinTokenRequest>,
+    Input(JoinTokenRequest { scope, lifetime_ms, node_count }): Input<JoinTokenRequest>,
 ) -> Reply<JoinToken> {
     let lifetime_ms = lifetime_ms.unwrap_or(DEFAULT_TOKEN_LIFETIME_MS);
     if lifetime_ms > MAX_TOKEN_LIFETIME_MS {
@@ -28,15 +28,16 @@ pub async fn create_join_token(
     if let JoinScope::Node(name) = &scope {
         validate_name("node", name)?;
     }
-    let message = format!("join token: create scope={scope} lifetime_ms={lifetime_ms}");
+    let claims =
+        JoinClaims { id: rand::random(), node_count: node_count.map_or(1, u32::from), scope };
     let Operator { server, actor, .. } = operator;
     let term = server.get_term()?;
     let audited = term.call_rules(|rules, now| {
-        rules.record_audit_event(now, actor, message);
+        rules.record_join_token(now, actor, &claims, lifetime_ms);
         Ok(())
     });
     audited.await?;
-    Ok(Json(server.config.credentials.issue_join_token(&scope, get_unix_time_ms() + lifetime_ms)?))
+    Ok(Json(server.config.credentials.issue_join_token(&claims, get_unix_time_ms() + lifetime_ms)?))
 }
 
 pub async fn create_plugin_credential(
@@ -57,16 +58,16 @@ pub async fn create_plugin_credential(
 }
 
 pub async fn join_node(
-    JoinCall { server, actor, scope }: JoinCall,
+    JoinCall { server, actor, claims }: JoinCall,
     Input(request): Input<JoinRequest>,
 ) -> Reply<JoinReply> {
     let (term, config) = (server.get_term()?, &server.config);
-    if scope == JoinScope::NewManagers && config.etcd.is_none() {
+    if claims.scope == JoinScope::NewManagers && config.etcd.is_none() {
         let message = "a second manager needs etcd; migrate the metadata to etcd first";
         return Err(ErrorCode::FailedPrecondition.with_message(message).into());
     }
     let identity =
-        term.call_rules(|rules, now| rules.admit_node(now, actor, &scope, &request)).await?;
+        term.call_rules(|rules, now| rules.admit_node(now, actor, &claims, &request)).await?;
     if identity.role == NodeRole::Manager {
         return Ok(Json(JoinReply::Manager(Box::new(config.clone()))));
     }

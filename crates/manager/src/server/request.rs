@@ -12,7 +12,7 @@ use axum::http::request::Parts;
 use axum::http::{HeaderMap, Method, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use pipevol_api::{
-    ApiError, ErrorCode, JoinScope, MAX_SERVER_WAIT, NodeIdentity, Principal, REQUEST_ID_HEADER,
+    ApiError, ErrorCode, JoinClaims, MAX_SERVER_WAIT, NodeIdentity, Principal, REQUEST_ID_HEADER,
     Role, Subject, TokenClaims,
 };
 use pipevol_protocol::Checksum;
@@ -252,7 +252,7 @@ impl FromRequestParts<Arc<Server>> for NodeCall {
 pub struct JoinCall {
     pub server: Arc<Server>,
     pub actor: String,
-    pub scope: JoinScope,
+    pub claims: JoinClaims,
 }
 
 impl FromRequestParts<Arc<Server>> for JoinCall {
@@ -262,11 +262,11 @@ impl FromRequestParts<Arc<Server>> for JoinCall {
         parts: &mut Parts,
         server: &Arc<Server>,
     ) -> Result<Self, ErrorResponse> {
-        let (Principal::JoiningNode(scope), peer) = authenticate_request(parts, server)? else {
+        let (Principal::JoiningNode(claims), peer) = authenticate_request(parts, server)? else {
             return Err(create_denial("this request needs a join token"));
         };
         let actor = format!("join token from {}", peer.address.ip());
-        Ok(Self { server: server.clone(), actor, scope })
+        Ok(Self { server: server.clone(), actor, claims })
     }
 }
 

@@ -1,16 +1,50 @@
-//! The replacement of a node's credential.
+//! Join tokens, and the replacement of a node's credential.
 
 use pipevol_api::*;
 
 use crate::fleet::{Fleet, assert_refused};
+
+pub fn create_join_token(fleet: &mut Fleet, scope: JoinScope, node_count: u32) -> JoinClaims {
+    let claims = JoinClaims { id: fleet.allocate_id(), node_count, scope };
+    fleet.manager.record_join_token(fleet.now, "test".into(), &claims, 60_000);
+    claims
+}
+
+#[test]
+fn join_token_admits_its_count_of_nodes_across_leaders_and_ends_with_its_audit_event() {
+    let mut fleet = Fleet::new(1, 1, 1);
+    let [first, second] =
+        [2, 9].map(|count| create_join_token(&mut fleet, JoinScope::NewNodes, count));
+    let join = |fleet: &mut Fleet, claims: &JoinClaims, name: &str| {
+        fleet.store_writes();
+        fleet.restart_manager();
+        let request =
+            JoinRequest { role: NodeRole::Replica, name: name.into(), tls_names: Vec::new() };
+        fleet.manager.admit_node(fleet.now, "test".into(), claims, &request)
+    };
+    for (claims, name) in
+        [(&first, "a"), (&first, "a"), (&second, "c"), (&first, "b"), (&first, "a")]
+    {
+        join(&mut fleet, claims, name).unwrap();
+    }
+    assert_refused(
+        join(&mut fleet, &first, "d"),
+        ErrorCode::PermissionDenied,
+        "admitted its 2 nodes",
+    );
+    for _ in 0..10_000 {
+        fleet.manager.record_audit_event(fleet.now, "test".into(), String::new());
+    }
+    assert_refused(join(&mut fleet, &first, "d"), ErrorCode::PermissionDenied, "no longer lists");
+}
 
 #[test]
 fn replaced_credential_is_revoked_once_its_successor_registers() {
     let mut fleet = Fleet::new(1, 1, 1);
     let old_identity = fleet.nodes["r0"].identity.clone();
     let request = JoinRequest { role: NodeRole::Replica, name: "r0".into(), tls_names: Vec::new() };
-    let scope = JoinScope::Node("r0".into());
-    let identity = fleet.manager.admit_node(fleet.now, "test".into(), &scope, &request).unwrap();
+    let claims = create_join_token(&mut fleet, JoinScope::Node("r0".into()), 1);
+    let identity = fleet.manager.admit_node(fleet.now, "test".into(), &claims, &request).unwrap();
     fleet.store_writes();
     fleet.restart_manager();
     fleet.manager.check_credential(&old_identity).unwrap();
@@ -34,9 +68,9 @@ fn replaced_credential_is_revoked_by_the_first_of_two_successors() {
     let mut fleet = Fleet::new(1, 1, 1);
     let old_identity = fleet.nodes["r0"].identity.clone();
     let request = JoinRequest { role: NodeRole::Replica, name: "r0".into(), tls_names: Vec::new() };
-    let scope = JoinScope::Node("r0".into());
+    let claims = create_join_token(&mut fleet, JoinScope::Node("r0".into()), 1);
     let [identity, _] = [(); 2]
-        .map(|()| fleet.manager.admit_node(fleet.now, "test".into(), &scope, &request).unwrap());
+        .map(|()| fleet.manager.admit_node(fleet.now, "test".into(), &claims, &request).unwrap());
     fleet.stop_node("r0");
     fleet.get_node_mut("r0").identity = identity;
     fleet.start_node("r0");

@@ -5,6 +5,7 @@ use pipevol_api::*;
 use pipevol_manager::rules::*;
 
 use crate::fleet::{Fleet, assert_refused};
+use crate::joins::create_join_token;
 
 /// Volume `db` is attached on `c0`, and `r0` is its only member.
 fn create_fleet() -> Fleet {
@@ -28,8 +29,8 @@ fn start_with_lock(fleet: &mut Fleet, lock_id: u64) {
 fn replace_controller(fleet: &mut Fleet) {
     let request =
         JoinRequest { role: NodeRole::Controller, name: "c0".into(), tls_names: Vec::new() };
-    let scope = JoinScope::Node("c0".into());
-    let identity = fleet.manager.admit_node(fleet.now, "test".into(), &scope, &request).unwrap();
+    let claims = create_join_token(fleet, JoinScope::Node("c0".into()), 1);
+    let identity = fleet.manager.admit_node(fleet.now, "test".into(), &claims, &request).unwrap();
     let node = fleet.get_node_mut("c0");
     (node.identity, node.registration.address) = (identity, "127.0.0.2:1".parse().unwrap());
     fleet.start_node("c0");

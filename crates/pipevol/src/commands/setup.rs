@@ -36,7 +36,7 @@ Examples:
   pipevol cluster init --host host-1 --etcd https://etcd-1:2379 --etcd-ca /etc/etcd/ca.pem")]
     Init(Box<InitArguments>),
     /// Print a short-lived token for `pipevol node join`
-    #[command(after_help = "Example:\n  pipevol cluster token --lifetime 1h")]
+    #[command(after_help = "Example:\n  pipevol cluster token --max-nodes 40 --lifetime 1h")]
     Token(TokenArguments),
     /// Restart every node from its installed executable, one failure domain at a time
     ///
@@ -71,6 +71,9 @@ pub struct TokenArguments {
     /// How long the token admits nodes, at most 24h [default: 15m]
     #[arg(long, value_name = "D", value_parser = parse_milliseconds)]
     lifetime: Option<u64>,
+    /// How many nodes the token admits [default: 1]
+    #[arg(long, value_name = "N", conflicts_with = "node")]
+    max_nodes: Option<std::num::NonZeroU32>,
     /// Admit managers instead of controller and replica nodes
     #[arg(long)]
     manager: bool,
@@ -186,7 +189,11 @@ async fn print_join_token(
         None if arguments.manager => JoinScope::NewManagers,
         None => JoinScope::NewNodes,
     };
-    let request = JoinTokenRequest { scope, lifetime_ms: arguments.lifetime };
+    let request = JoinTokenRequest {
+        scope,
+        lifetime_ms: arguments.lifetime,
+        node_count: arguments.max_nodes,
+    };
     let token = client.create_join_token(&request).await?;
     context.print_result(&token, |token| println!("{}", token.token.expose()))
 }

@@ -115,7 +115,7 @@ fn joined_nodes_serve_io_over_tls_only_to_the_holder_of_the_export_credential() 
     deployment.run_command(&init);
     deployment.build_command(&init).expect_failure("already exists");
     deployment.start_daemon(0, "manager");
-    let token = deployment.run_command("cluster token");
+    let token = deployment.run_command("cluster token --max-nodes 4");
     for (index, role) in [(1, "replica"), (2, "replica"), (3, "replica"), (4, "controller")] {
         deployment.build_join_command(index, role, &token).expect_success();
         let path = format!("host-{index}/{role}.toml");
@@ -181,6 +181,8 @@ fn join_needs_a_current_token_for_that_node_from_that_cluster() {
     join.args(["--disks", "/mnt/a, /mnt/b"]).expect_success();
     assert_contains(deployment.read_file("host-2/replica.toml"), r#"["/mnt/a", "/mnt/b"]"#);
 
+    deployment.build_join_command(1, "controller", &token).expect_failure("admitted its 1 node");
+    let token = create_token("");
     deployment.build_join_command(1, "controller", &token).expect_success();
     deployment.start_daemon(1, "controller");
     deployment.daemons.pop();

@@ -2,15 +2,16 @@
 
 use std::time::Instant;
 
+use pipevol_api::units::format_count;
 use pipevol_api::{
-    ApiError, ErrorCode, EventKind, JoinRequest, JoinScope, NodeIdentity, NodeRole, Revocations,
-    validate_name,
+    ApiError, ErrorCode, EventKind, JoinClaims, JoinRequest, JoinScope, NodeIdentity, NodeRole,
+    Revocations, validate_name,
 };
 
 use super::Nodes;
 use super::sessions::end_session;
 use crate::rules::cluster::Cluster;
-use crate::rules::event_log;
+use crate::rules::event_log::{self, EventLog};
 use crate::rules::records::{NodeRecord, RevocationRecord};
 use crate::rules::term::Term;
 
@@ -37,11 +38,57 @@ impl Nodes {
     }
 }
 
+/// The audit events hold a join token's state under these ids, so it needs no record of its own. The event of its
+/// creation is older than those of its uses, and so the token ends before the log forgets a use.
+fn format_token_id(claims: &JoinClaims) -> String {
+    format!("join token {:016x}", claims.id)
+}
+
+pub fn record_join_token(
+    cluster: &mut Cluster,
+    now: Instant,
+    actor: String,
+    claims: &JoinClaims,
+    lifetime_ms: u64,
+) {
+    let JoinClaims { scope, node_count, .. } = claims;
+    let message = format!(
+        "join token: create scope={scope} node_count={node_count} lifetime_ms={lifetime_ms}"
+    );
+    event_log::record_audit_event(cluster, now, actor, Some(format_token_id(claims)), message);
+}
+
+/// Returns the id of this use. A node may repeat its join, because the reply can be lost.
+fn authorize_token_use(
+    log: &EventLog,
+    claims: &JoinClaims,
+    name: &str,
+) -> Result<String, ApiError> {
+    let token_id = format_token_id(claims);
+    let prefix = format!("{token_id} for ");
+    let use_id = format!("{prefix}{name}");
+    let cause = if log.find_request(&token_id).is_none() {
+        "the metadata no longer lists this join token".into()
+    } else if log.find_request(&use_id).is_none()
+        && log.count_requests(&prefix) >= claims.node_count as usize
+    {
+        format!(
+            "this join token has already admitted its {}",
+            format_count(claims.node_count as usize, "node")
+        )
+    } else {
+        return Ok(use_id);
+    };
+    Err(ErrorCode::PermissionDenied.with_message(format!(
+        "{cause}; create another with `pipevol cluster token [--max-nodes N]`"
+    )))
+}
+
 pub fn admit_node(
     cluster: &mut Cluster,
     now: Instant,
     actor: String,
-    scope: &JoinScope,
+    claims @ JoinClaims { scope, .. }: &JoinClaims,
     request: &JoinRequest,
 ) -> Result<NodeIdentity, ApiError> {
     let &JoinRequest { role, ref name, .. } = request;
@@ -76,7 +123,14 @@ pub fn admit_node(
     let serial = min_serial.max(cluster.term.get_unix_time_ms(now));
     let identity = NodeIdentity { role, name: name.clone(), serial };
     cluster.nodes.check_credential(&identity)?;
-    event_log::record_audit_event(cluster, now, actor, format!("node {name}: join as {role}"));
+    let use_id = authorize_token_use(&cluster.event_log, claims, name)?;
+    event_log::record_audit_event(
+        cluster,
+        now,
+        actor,
+        Some(use_id),
+        format!("node {name}: join as {role}"),
+    );
     if is_replacement {
         cluster.nodes.update_node(&mut cluster.write_queue, name, |record| {
             record.replacement_serial = Some(serial)

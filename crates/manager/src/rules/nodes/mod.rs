@@ -34,7 +34,7 @@ pub use self::disk_reports::{is_disk_move_due, mark_unconfigured_disks_lost};
 pub use self::disk_states::describe_disk;
 pub use self::disks::{Disk, Disks, forget_unused_disks, verify_stores};
 pub use self::hosts::forget_unfenced_volume;
-pub use self::joins::{admit_node, revoke_credentials};
+pub use self::joins::{admit_node, record_join_token, revoke_credentials};
 pub use self::maintenance::expire_maintenance_periods;
 pub use self::node::Node;
 pub use self::restarts::find_restart_order;
