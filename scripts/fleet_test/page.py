@@ -18,7 +18,7 @@ if TYPE_CHECKING:
 LOW_LATENCY_US, HIGH_LATENCY_US = 50_000, 2_000_000
 # The first volume has the most requests.
 BUSY_VOLUME = "volume-0"
-MARKUP = '<img id="injected" src="x">'
+MARKUP = "<img id=injected src=x>"
 
 
 class Visitor:
