@@ -382,6 +382,7 @@ Another model that wrote none of the product's mechanisms [read the last episode
 | The release | It fences the old export. It acknowledges lost unflushed writes with an event, and no salvage or lossy recovery. A late one changes nothing. | `release_lost_node`, `release_after_power_loss`, `release_after_lost_flush` |
 | Export ids | An id survives restarts, handovers and recoveries, and never serves again after another | `follow_export_ids` |
 | A controller that is cut off | It keeps two copies for half of the I/O timeout, and then continues without an error | `cut_off_controller_briefly`, `cut_off_controller_for_long` |
+| Old releases | Data of every release opens whole, also after a crash | `open_crashed_release_0_1` to `open_stopped_release_0_5` |
 | Merged batches, paired writes, the spool | They delay writes, and change no guarantee | `spool_backlog_of_a_learner`, `pair_writes_of_light_volumes`, `fail_nodes_at_saturation` |
 
 ### Findings
@@ -390,4 +391,6 @@ Another model that wrote none of the product's mechanisms [read the last episode
 |---|---|
 | A release after a power loss left no event if the next takeover ran on another host. | [Fixed](bugs/release-leaves-no-event.md), with the simulator's gap that had hidden it |
 | A second cut, 1 s after the first had healed, left one copy after 7 s instead of 15 s. | That is [by design](suspect-controller.md#details), but the manual did not say so, and now does. The episode was relaxed: of its second cut it requires only that no request fails. |
+| Four episodes timed out while every node was silent. | The check's proxies read `/proc/net/tcp` for each connection during a partition, and another program had 50,000 sockets. They now ask the kernel for one socket. |
+| `overwrite_repeated_writes` saw connections close seconds after the source's restart. | The check's mistake. The volume had moved by itself, as documented. That is now permitted from the source's kill on. |
 | `follow_export_ids` first required a new id from a forced attach that changes nothing. | The check's mistake. Each of its forced attaches now moves the volume. |

@@ -35,6 +35,8 @@ class Topology:
     channel_count: int = 0
     # The executable with which the nodes start, until FaultCluster.upgrade_nodes.
     old_binary: Path | None = None
+    # Releases 0.1.0 and 0.2.0 have no such setting, and are upgraded all at once.
+    has_boot_id_files: bool = True
     # Config keys by role or node.
     settings: dict = dataclasses.field(default_factory=dict)
 
@@ -154,6 +156,8 @@ class FaultCluster(TemporaryCluster):
         """Takes effect at each node's next start."""
         report_progress(f"upgrade {' '.join(names)}")
         self.old_nodes -= set(names)
+        if not self.topology.has_boot_id_files:
+            self._configure_boot_ids()
         self._configure_channels()
 
     def get_node_binary(self, name):
@@ -288,8 +292,8 @@ class FaultCluster(TemporaryCluster):
     def _configure_nodes(self):
         self._is_configured = True
         settings = {"replica.journal": True} if self.topology.needs_journal else {}
-        for name in self.controllers:
-            settings[f"{name}.boot_id_file"] = str(self._change_node_boot_id(name))
+        if self.topology.has_boot_id_files:
+            self._configure_boot_ids()
         for name in self.replicas:
             settings[f"{name}.witness_dir"] = str(self.get_witness_directory(name))
             if size_mib := self.topology.disk_size_mib:
@@ -307,6 +311,10 @@ class FaultCluster(TemporaryCluster):
             settings |= {f"{role}.cluster.managers": urls for role in ("controller", "replica")}
         self.apply_settings(settings | self.topology.settings)
         self._configure_channels()
+
+    def _configure_boot_ids(self):
+        paths = {name: str(self._change_node_boot_id(name)) for name in self.controllers}
+        self.apply_settings({f"{name}.boot_id_file": path for name, path in paths.items()})
 
     def _configure_channels(self):
         if count := self.topology.channel_count:

@@ -5,12 +5,32 @@ import functools
 import itertools
 import os
 import socket
+import struct
 import threading
 from pathlib import Path
 
 from harness import report_progress
 
 from .nbd_client import close_socket, connect_socket
+
+NETLINK_SOCK_DIAG, SOCK_DIAG_BY_FAMILY, NLM_F_REQUEST = 4, 20, 1
+# The header of a netlink message, and then the offset of `idiag_inode` in `inet_diag_msg`.
+NETLINK_HEADER, INODE_OFFSET = struct.Struct("=IHHII"), 68
+
+
+def find_socket_inode(local_port: int, remote_port: int) -> int | None:
+    """Looks up one loopback TCP socket. Reading /proc/net/tcp takes seconds on a host with many."""
+    address = socket.inet_aton("127.0.0.1") + bytes(12)
+    # An `inet_diag_req_v2` for any state, interface and cookie.
+    request = struct.pack("=BBxxi", socket.AF_INET, socket.IPPROTO_TCP, -1)
+    request += struct.pack(">HH", local_port, remote_port) + 2 * address + struct.pack("=Iq", 0, -1)
+    length = NETLINK_HEADER.size + len(request)
+    with socket.socket(socket.AF_NETLINK, socket.SOCK_DGRAM, NETLINK_SOCK_DIAG) as netlink:
+        netlink.send(NETLINK_HEADER.pack(length, SOCK_DIAG_BY_FAMILY, NLM_F_REQUEST, 0, 0) + request)
+        reply = netlink.recv(4096)
+    if NETLINK_HEADER.unpack_from(reply)[1] != SOCK_DIAG_BY_FAMILY:
+        return None
+    return struct.unpack_from("=I", reply, NETLINK_HEADER.size + INODE_OFFSET)[0]
 
 
 def start_thread(function, *arguments):
@@ -146,13 +166,11 @@ class Network:
 
     def _find_socket_owner(self, local_port, remote_port):
         """Returns None for a socket that no node holds, such as the command line's."""
-        rows = map(str.split, Path("/proc/net/tcp").read_text().splitlines())
-        suffixes = f"{local_port:04X}", f"{remote_port:04X}"
-        links = {f"socket:[{row[9]}]" for row in rows if (row[1][-4:], row[2][-4:]) == suffixes}
+        link = f"socket:[{find_socket_inode(local_port, remote_port)}]"
         for node, pid in self._get_node_pids().items():
             with contextlib.suppress(OSError):
                 for path in Path(f"/proc/{pid}/fd").iterdir():
                     with contextlib.suppress(OSError):
-                        if os.readlink(path) in links:
+                        if os.readlink(path) == link:
                             return node
         return None

@@ -1,5 +1,6 @@
 """Live migrations, in which a second export forwards to the owner until the volume moves."""
 
+import contextlib
 import itertools
 import time
 
@@ -100,21 +101,25 @@ def overwrite_repeated_writes(context: Context) -> None:
             "connection_lifetime_s": 1,
             "hot_share": 0.9,
         }
-        # A write that the source's client may have replaced fails instead of running again.
-        with volume.permit_outcomes(Outcome.EIO, kinds=MUTATION_KINDS):
-            # The first connection keeps the volume from moving by itself, until the source is killed.
-            with volume.wait_for_connection(volume.uris[0]), volume.start_workload(**profile):
-                for is_last in (False, False, False, True):
-                    volume.wait_for_requests(500)
-                    cluster.network.partition_nodes([source], [destination], is_one_way=True)
-                    time.sleep(generator.uniform(0.1, 0.6))
-                    killed_nodes = context.draw_subset(["manager-1"] + [source] * is_last)
-                    with volume.permit_disconnects(*killed_nodes):
-                        cluster.kill_nodes(*killed_nodes)
-                        cluster.network.reset_connections(source)
-                        cluster.end_faults()
-                    context.count_mechanism("lost replies of forwarded writes")
+        with (
+            # A write that the source's client may have replaced fails instead of running again.
+            volume.permit_outcomes(Outcome.EIO, kinds=MUTATION_KINDS),
+            contextlib.ExitStack() as permissions,
+            # It keeps the volume from moving by itself, which would close the source's connections.
+            volume.wait_for_connection(volume.uris[0]),
+            volume.start_workload(**profile),
+        ):
+            for is_last in (False, False, False, True):
                 volume.wait_for_requests(500)
+                cluster.network.partition_nodes([source], [destination], is_one_way=True)
+                time.sleep(generator.uniform(0.1, 0.6))
+                killed_nodes = context.draw_subset(["manager-1"] + [source] * is_last)
+                permissions.enter_context(volume.permit_disconnects(*killed_nodes))
+                cluster.kill_nodes(*killed_nodes)
+                cluster.network.reset_connections(source)
+                cluster.end_faults()
+                context.count_mechanism("lost replies of forwarded writes")
+            volume.wait_for_requests(500)
         del volume.uris[0]
         commit_migration(context, volume, destination)
         volume.read_image(Promise.MIGRATION)

@@ -14,9 +14,9 @@ FEATURE_LEVEL = 6
 BUILD_TIMEOUT_S = 1200
 
 
-def build_previous_release() -> Path:
+def build_release(commit: str = PREVIOUS_RELEASE_COMMIT) -> Path:
     script = Path(__file__).resolve().parents[2] / "build-release"
-    return Path(run_command([script, PREVIOUS_RELEASE_COMMIT], timeout_s=BUILD_TIMEOUT_S).strip())
+    return Path(run_command([script, commit], timeout_s=BUILD_TIMEOUT_S).strip())
 
 
 def restart_upgraded_nodes(context: Context, nodes: list[str]) -> None:
@@ -37,7 +37,7 @@ def wait_for_feature_level(context: Context) -> None:
 @register_episode(Promise.MIXED_VERSIONS, Promise.NO_ERROR, weight=2)
 def upgrade_under_load(context: Context) -> None:
     """Upgrades the nodes in any order under load, each by a stop or a kill, around snapshots."""
-    cluster = context.start_cluster(old_binary=build_previous_release())
+    cluster = context.start_cluster(old_binary=build_release())
     volume = context.create_volume()
     with volume.start_workload(flush_share=context.generator.choice((0, 0.02))):
         for node in context.shuffle_items(cluster.nodes):
@@ -59,7 +59,7 @@ def mix_faults_with_mixed_versions(context: Context) -> None:
         for volume in context.volumes:
             volume.wait_until_healthy()
 
-    run_random_rounds(context, upgrade_next_nodes, old_binary=build_previous_release())
+    run_random_rounds(context, upgrade_next_nodes, old_binary=build_release())
     if old_nodes := sorted(context.cluster.old_nodes):
         restart_upgraded_nodes(context, old_nodes)
     wait_for_feature_level(context)
