@@ -66,12 +66,17 @@ impl Task for NbdTask {
             self.pipeline.extend_held_writes(now, probed_at);
         }
         // Replies leave first, so that the client works while its next requests are hashed.
-        self.advance_pipeline(now);
+        self.encode_replies(now);
+        self.send_output();
         let has_input = self.socket.is_readable() || !self.needs_input();
-        if (has_input || self.pipeline.get_input_pause_end(now).is_none())
-            && self.receive_requests() > 0
-        {
-            self.advance_pipeline(now);
+        let has_requests = (has_input || self.pipeline.get_input_pause_end(now).is_none())
+            && self.receive_requests() > 0;
+        if has_requests {
+            self.encode_replies(now);
+        }
+        self.pipeline.dispatch_requests(now);
+        if has_requests {
+            self.send_output();
         }
         let pause_end = self.pipeline.get_input_pause_end(now);
         if let Err(error) = self.socket.set_read_events(pause_end.is_none()) {
@@ -171,16 +176,15 @@ impl NbdTask {
         })
     }
 
-    fn advance_pipeline(&mut self, now: Instant) {
+    fn encode_replies(&mut self, now: Instant) {
         let unsent_bytes = self.socket.output.queued_bytes();
         let mut output = ReplyQueue(&mut self.socket.output);
-        self.pipeline.advance(now, |reply_context, result| {
+        self.pipeline.deliver_results(now, |reply_context, result| {
             self.transmission.encode_reply(&reply_context, result, &mut output);
         });
         if self.socket.output.queued_bytes() > unsent_bytes {
             self.prover.prove_other_connections();
         }
-        self.send_output();
     }
 
     fn send_output(&mut self) {

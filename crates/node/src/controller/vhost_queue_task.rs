@@ -96,11 +96,15 @@ fn process_queue(
     }
     pipeline.set_urgent(!queue.is_enabled());
     // Completions leave first, so that the guest works while its next requests are hashed.
-    advance_pipeline(now, queue, pipeline)?;
+    publish_results(now, queue, pipeline)?;
     let copy_pause_end = lock_mutex(pause).filter(|pause_end| now < *pause_end);
     let mut pause_end = copy_pause_end.or_else(|| pipeline.get_input_pause_end(now));
-    if pause_end.is_none() && submit_requests(queue, pipeline, pause)? {
-        advance_pipeline(now, queue, pipeline)?;
+    let has_requests = pause_end.is_none() && submit_requests(queue, pipeline, pause)?;
+    if has_requests {
+        publish_results(now, queue, pipeline)?;
+    }
+    pipeline.dispatch_requests(now);
+    if has_requests {
         // The guest does not kick meanwhile. A backlog does not wait.
         pause_end = pipeline.get_input_pause_end(now).filter(|_| !queue.has_request());
     }
@@ -119,12 +123,14 @@ fn process_queue(
     })
 }
 
-fn advance_pipeline(
+fn publish_results(
     now: Instant,
     queue: &mut Queue,
     pipeline: &mut Pipeline<ReplyContext>,
 ) -> Result<(), QueueError> {
-    pipeline.advance(now, |reply_context, result| queue.complete_request(reply_context, result));
+    pipeline.deliver_results(now, |reply_context, result| {
+        queue.complete_request(reply_context, result)
+    });
     pipeline.get_memory().update_usage(0);
     queue.publish_completions()
 }

@@ -115,8 +115,8 @@ pub struct PipelineConfig {
 
 /// `C` is what the frontend needs to reply to a request.
 ///
-/// In each turn, the frontend calls `advance`, then `submit_request` while `has_capacity`, and then
-/// `advance` again.
+/// In each turn, the frontend calls `deliver_results`, then `submit_request` while `has_capacity`, and then
+/// `advance`.
 pub struct Pipeline<C, O> {
     config: PipelineConfig,
     output: O,
@@ -377,6 +377,24 @@ impl<C, O: PipelineOutput> Pipeline<C, O> {
 
     /// Sends one batch of requests to each shard, and passes each result to `complete_request`.
     pub fn advance(&mut self, now: Instant, complete_request: impl FnMut(C, OperationResult)) {
+        self.deliver_results(now, complete_request);
+        self.dispatch_requests(now);
+    }
+
+    /// Sends the queued requests to the shards, unless they wait to form a batch. This can start a pause of the
+    /// input, so a frontend first takes what has arrived during the previous pause.
+    pub fn dispatch_requests(&mut self, now: Instant) {
+        if self.batcher.poll_dispatch(now) {
+            self.output.send_batches();
+        }
+    }
+
+    /// As [`Self::advance`], but the requests stay queued until [`Self::dispatch_requests`].
+    pub fn deliver_results(
+        &mut self,
+        now: Instant,
+        complete_request: impl FnMut(C, OperationResult),
+    ) {
         if let Some(limiter) = &mut self.limiter {
             let deadline = self.proof_deadline.unwrap_or(now + PROOF_TIMEOUT);
             self.proof_deadline = self.router.get_proof_request().map(|_| deadline);
@@ -399,9 +417,6 @@ impl<C, O: PipelineOutput> Pipeline<C, O> {
         self.batcher.set_pairing(self.output.has_many_light_volumes());
         if self.batcher.record_depth(now, self.count_inflight_requests()) {
             self.output.allow_polling();
-        }
-        if self.batcher.poll_dispatch(now) {
-            self.output.send_batches();
         }
         let completed_count = inflight_count - self.count_inflight_requests();
         if let Some(limiter) = self.limiter.as_mut().filter(|_| completed_count > 0) {
