@@ -24,13 +24,17 @@ pub struct StoredGeneration(u32);
 pub struct StoredSequence(u64);
 
 /// A random id, as 32 hexadecimal digits.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(into = "String", try_from = "String")]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(try_from = "String")]
 struct StoredId(u128);
 
-impl From<StoredId> for String {
-    fn from(id: StoredId) -> Self {
-        format!("{:032x}", id.0)
+/// Each commit of the journal encodes the ids of all its stores, so this neither formats nor allocates.
+impl Serialize for StoredId {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let digits = self.0.to_be_bytes().map(|byte| {
+            [byte >> 4, byte & 0xf].map(|digit| b"0123456789abcdef"[usize::from(digit)])
+        });
+        serializer.serialize_str(str::from_utf8(digits.as_flattened()).expect("digits are ASCII"))
     }
 }
 
@@ -62,6 +66,17 @@ impl From<StoredKey> for ShardKey {
 
 impl std::fmt::Display for StoredKey {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(formatter, "shard {} of volume {}", self.shard, String::from(self.volume))
+        write!(formatter, "shard {} of volume {:032x}", self.shard, self.volume.0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn id_is_encoded_as_a_string_of_32_lowercase_digits() {
+        let encoded = postcard::to_allocvec(&StoredId(0x0123_4567_89ab_cdef_00f0)).unwrap();
+        assert_eq!(encoded, b"\x200000000000000123456789abcdef00f0");
     }
 }
