@@ -47,7 +47,7 @@ impl Poller {
             self.policy.record_polling(started_at.elapsed());
             has_work
         });
-        if !has_work {
+        if !has_work && !self.coalesce_events(inbox, started_at) {
             self.sleep_until_event(inbox, extra_deadline);
         }
         self.policy.record_wait(started_at, started_at.elapsed());
@@ -59,6 +59,16 @@ impl Poller {
         let resumed_at = Instant::now();
         self.policy.record_yield(now, resumed_at - now);
         resumed_at
+    }
+
+    /// Returns whether there is work already. Otherwise it may sleep briefly, and the caller must still wait.
+    fn coalesce_events(&mut self, inbox: &Mutex<Inbox>, now: Instant) -> bool {
+        let Some(duration) = self.policy.get_coalescing_duration(now) else { return false };
+        let has_work = self.poll_until(inbox, now);
+        if !has_work {
+            std::thread::sleep(duration);
+        }
+        has_work
     }
 
     /// Returns whether there is work before `deadline`.

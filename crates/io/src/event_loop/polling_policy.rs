@@ -51,6 +51,9 @@ const MIN_SLEEP_DURATION: Duration = Duration::from_micros(20);
 const MIN_CROWDED_LOAD: Load = 300;
 /// Those events also serve its timers, so it needs a timer's interrupt only this long after a deadline.
 const CROWDED_TIMER_SLACK: Duration = Duration::from_micros(300);
+/// Such a loop starts each wait with a sleep of this length that no event ends, so several events share a wake-up,
+/// and their senders pay for none. See `journal/light-volumes.md`.
+const COALESCING_DURATION: Duration = Duration::from_micros(50);
 
 pub(super) struct PollingPolicy {
     budget: Arc<PollingBudget>,
@@ -110,6 +113,11 @@ impl PollingPolicy {
 
     pub fn get_timer_slack(&self) -> Duration {
         if self.is_crowded { CROWDED_TIMER_SLACK } else { Duration::ZERO }
+    }
+
+    /// Returns `None` if each event should wake the loop.
+    pub fn get_coalescing_duration(&self, now: Instant) -> Option<Duration> {
+        (self.is_crowded && !self.is_polling_allowed(now)).then_some(COALESCING_DURATION)
     }
 
     pub fn allow_polling(&mut self, now: Instant) {
@@ -221,6 +229,29 @@ mod tests {
             policy.get_poll_deadline(now).is_some()
         };
         assert_eq!([[700, 900], [700, 400], [400, 1200]].map(is_polling), [true, false, false]);
+    }
+
+    #[test]
+    fn only_a_busy_shared_loop_coalesces_events_and_not_while_a_client_waits() {
+        let now = Instant::now();
+        let build_policy =
+            |loads: &[Load]| {
+                let tasks = Vec::from_iter(loads.iter().enumerate().map(|(index, &load)| {
+                    TaskLoad { id: TaskId(index), volume: VolumeId(index as u128), load }
+                }));
+                let mut policy = create_policy(now);
+                policy.record_load(now, LoopIndex(0), &Balancer::new(vec![LoopLoad::new(&tasks)]));
+                policy
+            };
+        for policy in [build_policy(&[700]), build_policy(&[100, 100])] {
+            assert_eq!(policy.get_coalescing_duration(now), None);
+            assert_eq!(policy.get_timer_slack(), Duration::ZERO);
+        }
+        let mut policy = build_policy(&[200, 200]);
+        assert_eq!(policy.get_coalescing_duration(now), Some(COALESCING_DURATION));
+        assert_eq!(policy.get_timer_slack(), CROWDED_TIMER_SLACK);
+        policy.allow_polling(now);
+        assert_eq!(policy.get_coalescing_duration(now), None);
     }
 
     #[test]

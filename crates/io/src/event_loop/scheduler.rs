@@ -1,6 +1,7 @@
 //! The thread of one event loop.
 
 use std::io;
+use std::num::NonZeroU64;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -49,6 +50,10 @@ pub(super) fn start_thread(
         std::thread::Builder::new().name(format!("event-loop-{number}")).spawn(move || {
             if let Err(error) = shorten_time_slice() {
                 tracing::debug!(%error, "the event loop keeps the default time slice");
+            }
+            // The default slack would double the sleep of `Poller::coalesce_events`.
+            if let Err(error) = rustix::thread::set_current_timer_slack(Some(NonZeroU64::MIN)) {
+                tracing::debug!(%error, "the event loop keeps the default timer slack");
             }
             while scheduler.run_ready_tasks() {
                 scheduler.wait_for_events();
