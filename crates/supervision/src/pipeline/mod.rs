@@ -414,7 +414,9 @@ impl<C, O: PipelineOutput> Pipeline<C, O> {
         }
         let inflight_count = self.count_inflight_requests();
         self.execute_actions(now, complete_request);
-        self.batcher.set_pairing(self.output.has_many_light_volumes());
+        // Writes to different shards share no message.
+        self.batcher
+            .set_pairing(self.config.shard_count == 1 && self.output.has_many_light_volumes());
         if self.batcher.record_depth(now, self.count_inflight_requests()) {
             self.output.allow_polling();
         }
