@@ -24,7 +24,8 @@ WARMUP_S = 1
 MAX_IDLE_S = 10
 LIGHT_LOAD = "--rate 2000 --flush-rate 100"
 CASE_HELP = """80k (a rate with 500 flushes/s), 15x2000 (volumes and their rate), qd64 (a closed loop),
-read64, mixed64, commit, fio64, burst (after idle time), tenants (14 light volumes beside a closed loop)
+read64, mixed64, commit, fio64, burst (after idle time), tenants (14 light volumes beside a closed loop),
+tenants160k (beside a rate)
 or idle. The suffixes /1 and /2 select a shard count, /v vhost-user-blk, /z zipf addresses, /m four
 connections and /l requests of 256 KiB. A case that ends in `:a=1,b=2` runs only on the last
 executable, with those switches."""
@@ -109,9 +110,10 @@ class Cluster:
                     f" --ramp_time={WARMUP_S} --runtime={duration_s}"
                 )
             ]
-        if name == "tenants":
+        if name.startswith("tenants"):
             light_commands = list_light_commands(LIGHT_VOLUME_COUNT - 1, "--rate 1000")
-            return [f"{bench} --queue-depth 1024 --connections 4", *light_commands]
+            rate = f" --rate {name[7:-1]}000" * name.endswith("k")
+            return [f"{bench} --queue-depth 1024 --connections 4{rate}", *light_commands]
         if name == "burst":
             time.sleep(3)
             return [f"{self.client} {volume} --warmup 0s --duration 100ms --rate 80000"]
