@@ -126,7 +126,7 @@ Fifteen volumes with one shard each. A cell lists every trial.
 
 ## Where the time goes
 
-Series B, in cores of all daemons, from one second of `experiments/account_cpu_time.py`. Sampling adds about a tenth. The first column has two shards and no pairs, and the last two shards and 500 flushes/s.
+Series B, in cores of all daemons, from one second of `experiments/account_cpu_time.py`. Sampling adds up to a sixth. The first column has two shards and no pairs, and the last two shards and 500 flushes/s.
 
 | | 15 volumes before | 15 volumes now (N) | 80,000 writes/s |
 |---|---|---|---|
@@ -155,7 +155,8 @@ Series B, in cores of all daemons, from one second of `experiments/account_cpu_t
 The bare messages take 2.3 of the 5.3 cores, and 1.2 ms of the p99. The three journals take 0.65 for 1,500 flushes/s, and no function of the rest has 1%.
 
 **At 80,000 writes/s** nothing here applies, because no loop is shared. A yield every 60 µs gave 3.78, 3.89 and 3.65 cores at 3.12, 3.16 and 3.58 ms, against 5.65, 4.13 and 3.64 cores at 4.10, 2.36 and 2.42 ms (series C, two shards).
-One shard takes 3.3 to 3.5 cores, and its p99 follows the size of a batch, as [slow-writes.md](slow-writes.md) shows. Messages and wake-ups are only 1.6 cores of that column, so 2.9 would need larger batches, and 1.5 ms smaller ones.
+In the [trials for the tail](slow-writes.md), one shard took 3.3 to 3.5 cores at 1.8 to 2.3 ms with batches of 32 writes, and over 5 cores at 1.1 to 1.2 ms with batches of 8.
+Messages and wake-ups are only 1.6 cores of that column, so 2.9 would need larger batches, and 1.5 ms smaller ones.
 
 Not tried: link-time optimization of the whole program, and profile-guided optimization. Both suit a flat profile, and both lengthen every release build.
 
@@ -178,7 +179,7 @@ Fourteen volumes at 1,000 writes/s, which is too slow for pairs, beside a closed
 
 - **My first guess was true, and was not the cause.** The saturating volume had tasks on 14 of its controller's 16 loops, and shared six of them with light volumes. Light volumes now reserve up to a third of
   the loops. In series B no loop was then mixed, and the controller moved 12 tasks a second instead of 52. The p99 did not change.
-- **The threads wait for cores.** With two shards the daemons have about 46 busy threads on 32 virtual CPUs. Each spent 10 to 25% of its time in a run queue, although they used 21 cores in all. With one shard most spent 1 to 7%.
+- **The threads wait for cores.** With two shards the daemons have about 46 busy threads on 32 virtual CPUs. Most spent 10 to 25% of their time in a run queue, although they used 21 cores in all. With one shard, the yield and the slice of 3 ms, most spent 1 to 7%.
   This kernel queues a woken thread behind a busy one while other cores are idle, and those threads include the clients'.
 - **Any process on the machine suffers.** Beside the same saturating volume, the model of the messages, which shares nothing with the daemons, had a p99 of 2.2, 4.1 and 4.2 ms, against 0.9 ms alone.
 - Release 0.5.0 did not show this, because it could not use that many cores: its saturating volume took 160,000 to 200,000 writes/s. The case `tenants160k` compares the versions at an equal rate, and has not run on a quiet VM.

@@ -111,6 +111,8 @@ is overdrawn. So fifteen serial clients cost a node two idle cores, not fifteen.
 
 ## Fifteen light volumes
 
+**Superseded:** a write now [waits for a second one, and a shared loop sleeps briefly](light-volumes.md).
+
 Each volume has 2,000 writes/s and 100 flushes/s, so nothing batches by itself. Latencies are those of the slowest volume. The first three rows are from
 36a77b4 with switches. The others are from be13361 with `experiments/loop-tick-switches.patch`, where tmpfs also uses the journal, which costs each replica
 0.25 cores. These stores were still growing, which inflates every p99; the driver now ages them just before a trial.
