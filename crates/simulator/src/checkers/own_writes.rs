@@ -17,8 +17,8 @@ use crate::message::NodeId;
 enum ClientLifetime {
     /// It ends with its export, or with a power loss of the controller's host.
     Local { export: ExportId, node: NodeId, boot_count: u64 },
-    /// It follows each forced attach and each migration, and ends with a detach. Between migrations, a
-    /// power loss of its host ends it too, which increments `boot_count`.
+    /// It follows each forced attach and each migration, and ends with a detach. Between migrations it is
+    /// local, so a forced attach ends it too. So does a power loss of its host, which increments `boot_count`.
     Remote { first_export: ExportId, boot_count: u64 },
 }
 
@@ -44,6 +44,8 @@ pub(crate) struct OwnWritesChecker {
     /// The first export of each client that has migrated to this node, and runs there.
     migrated_clients: BTreeMap<(NodeId, VolumeId), ExportId>,
     migrated_boot_counts: BTreeMap<(VolumeId, ExportId), u64>,
+    /// For each local export from a migration on, the first export of its client.
+    first_exports: BTreeMap<(VolumeId, ExportId), ExportId>,
     mutations: BTreeMap<VolumeId, BTreeMap<OperationId, MutationRecord>>,
     readers: BTreeMap<OperationId, ClientLifetime>,
     last_operation: OperationId,
@@ -65,6 +67,12 @@ impl OwnWritesChecker {
             let first_export = spec.replaced_export.unwrap_or(export);
             // A client that may migrate can outlive its first host.
             let is_remote = !spec.has_local_client || spec.migrated_export >= Some(first_export);
+            let first_export = match spec.migrated_export {
+                Some(source) if is_remote && spec.has_local_client => {
+                    self.trace_migrated_client(spec.id, [first_export, source, export])
+                }
+                _ => first_export,
+            };
             self.exports.insert((node, spec.id, export), is_remote.then_some(first_export));
             if is_remote
                 && spec.has_local_client
@@ -74,6 +82,23 @@ impl OwnWritesChecker {
                 self.migrated_clients.insert((node, spec.id), first_export);
             }
         }
+    }
+
+    /// Returns the first export of the client of `export`. The one that follows `source` is the migration's
+    /// destination, and any later one is from a forced attach.
+    fn trace_migrated_client(
+        &mut self,
+        volume: VolumeId,
+        [first_export, source, export]: [ExportId; 3],
+    ) -> ExportId {
+        let migrated = *self.first_exports.entry((volume, source)).or_insert(first_export);
+        let mut later = self.first_exports.range((volume, source.successor())..);
+        let is_forced = later.next().is_some_and(|(key, _)| *key < (volume, export));
+        *self.first_exports.entry((volume, export)).or_insert(if is_forced {
+            export
+        } else {
+            migrated
+        })
     }
 
     pub(super) fn record_invocation(&mut self, node: NodeId, invocation: &Invocation) {
