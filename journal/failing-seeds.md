@@ -25,6 +25,8 @@ commit; a later commit may give the seed another schedule. Models diagnosed them
 | 3baa031 | 200,000 from 987381342878 | 4 | All follow a [recovery that accepted a loss](#four-seeds-after-a-lossy-recovery). Three are fixed. |
 | f90d4597 | 200,000 from 525453177761 | 5 | [Five seeds](#five-seeds-of-f90d4597), of which one returns old data after four faults |
 | 21bba553 | 20,000 from 516488381896 | 1 | The simulated operator never ran `metadata recover`, because it was waiting for a migration's commit (516488398581). It now runs that first, and then repeats the commit. |
+| A working copy just before 47510e45 | 25,000 from 320110881463 | 1 | A forwarded write beyond the size that the source knew (320110893196), which e84700aa fixes |
+| A working copy of the same time | 3,000 | 1 | A false report (955085386563). The checker let a client that had migrated follow a forced attach to another host. It now ends there, like any client of a Unix socket. This appeared once the simulated hosts had distinct boot ids. |
 
 Two open bugs can still fail a seed: that unreadable write, if a controller also restarts, and the two members with damaged last writes. So can the false report that follows.
 The replays of the six seeds of 643f3c7 and d259a13 show each cause, so none of those verdicts is only probable.

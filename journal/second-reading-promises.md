@@ -24,3 +24,22 @@ ordinary clones had the first fault too, and has the same correction. That seed 
 | `report_loss_after_repair`, `isolate_controller_from_manager`, `pause_members_in_turn`, `damage_shared_blocks` | As strict as their promises | Unchanged |
 
 `interrupt_defragmentation` continues if no defragmentation starts, as on tmpfs. That is acceptable only because the summary counts the crashes that met one.
+
+## The commits after 7ea75450
+
+The same model read each hunk that changes or removes a line of a test, a checker, the simulator or a test script, except in its own commits. Every verdict comes from reading.
+
+| Change | Verdict |
+|---|---|
+| f63ecbba lets a migrated client end with a power loss of its host | Looser, and right: between migrations it is a local client. It still let that client follow a forced attach, which gave a [false report](failing-seeds.md). |
+| f63ecbba ties the failure of a migration's second export to its first | As strict. It accepts that failure, and also requires it. |
+| b1ab9156 feeds the metadata checker from partial reports | As strict. The checker keeps each store's last stamp, and a partial report has every changed one. |
+| f50c91c4 moves the proxy's command from the manual into its test | As strict. The manual no longer has that recipe. |
+| 92b0dcad expects a paused controller to keep its mapped device's socket | This follows the new design. The test gains an abandoned write and a restart of the mapper. |
+| bb33b3e7 counts the stops of offloading instead of its idle windows | As strict. Offloading now starts later, and the number of stops is the same. |
+| 2677bff2 allows 5,000 or 10,000 requests for a scan instead of 1,000, and twice the data's space instead of three times | **Looser** for the scan and stricter for space. That is the trade-off of the commit, and no guarantee. |
+| b4ff8698 gives the copy budget's simulated link a random wait | As strict. The old scenarios have none. |
+| 2dea1917 waits for the destination's new size instead of 100 ms | Stricter, as the test then always meets its case. |
+| fa795afb tests the default of one shard | The end-to-end harness and the promise check name their shard counts, so they still cover several. A test that creates its own volume without `--shards` now has one. |
+| 9491bf2c lets an erasure check use other clones' reads | It changes no expected value. Only reads that began after the check count, so the guarantee holds. |
+| New fields, parameters and error texts in 3fde7d84, b35d88ca, 519ebdb4 and 2a7845dd | No expected value changed. |
