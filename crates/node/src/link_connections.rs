@@ -46,6 +46,8 @@ pub struct LinkConnections<S, R> {
     traffic: Traffic,
     /// The owner offloads, and the link carries data.
     is_offloaded: bool,
+    /// See [`OVERFLOW_BYTES`]. Otherwise the channels take turns, as a network that limits each connection needs.
+    pub prefers_first_channel: bool,
     /// The errors of the connections that have closed since `channels` last had no event.
     errors: Vec<(ConnectionId, LinkError)>,
 }
@@ -106,6 +108,7 @@ impl<S: SentMessage, R: ReceivedMessage> LinkConnections<S, R> {
             batch: None,
             traffic: Traffic::default(),
             is_offloaded: false,
+            prefers_first_channel: false,
             errors: Vec::new(),
         }
     }
@@ -206,7 +209,9 @@ impl<S: SentMessage, R: ReceivedMessage> LinkConnections<S, R> {
         let batch = self.batch.filter(|(_, count)| count + block_count <= MAX_BATCH_BLOCK_COUNT);
         let get_rank = |id| match batch {
             Some((batch_id, _)) => usize::from(batch_id != id),
-            None if self.is_offloaded => rank_by_backlog(&self.connections, id),
+            None if self.is_offloaded && self.prefers_first_channel => {
+                rank_by_backlog(&self.connections, id)
+            }
             // Equal channels take turns.
             None => 0,
         };

@@ -53,12 +53,12 @@ impl ReplicaLink {
         address: SocketAddr,
     ) -> Self {
         let scope = StageScope::for_replica(dialer.volume, disk);
+        let mut connections =
+            LinkConnections::new(context, dialer.dial_connection(context, disk, address));
+        connections.prefers_first_channel = dialer.settings.min_channel_count == 0;
         Self {
             id,
-            connections: LinkConnections::new(
-                context,
-                dialer.dial_connection(context, disk, address),
-            ),
+            connections,
             timer: LinkTimer::for_controller(context, scope),
             disk,
             address,
