@@ -70,7 +70,7 @@ and kept its own count of boots.
 ## What remains
 
 - A base never leaves a disk while its image or a clone exists.
-- The scrub and the erasure check of each clone read the shared blocks again. A verified-at time for each shared file would avoid that.
+- The scrubs and the erasure checks now [share their reads](shared-reads.md). That entry has later figures, and two open problems.
 - The limit on seeds is for each base, and the erasure checks after a repair are not limited.
 - A store that was discarded for damage is rebuilt without a seed.
 - A seed can hold a block that every member of its clone has lost. It is then kept like any stale replica, until `volume accept-loss`.

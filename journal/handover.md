@@ -79,10 +79,39 @@ The drain takes about 7 ms, the stop and `execve` 35 ms, and the registration 10
 | `scripts/test-handover systemd`, with systemd 252 in an emulated guest | `systemctl reload` of each role and `cluster restart` keep a kernel NBD device. A refused reload leaves the old process. |
 | 3,000 fresh seeds, of which 403 passed connections to a successor | No violation |
 
+## A shorter pause
+
+A profile of one pause of 180 ms on a busy VM had two large parts. The one Tokio worker computed for 85 ms, mostly TLS handshakes. `execve` took 25 ms to free the old address space, which grows with the
+controller's buffers and with the guest memory that it has touched.
+
+- **Handshakes and commits have their own four threads** (`handshake_runtime.rs`). The volumes' tasks stay on one worker, so the race that ruled out more workers cannot occur.
+- **A child holds the old address space for one second** (`io/src/address_space.rs`), and the guests' memory stays mapped until `execve`. Trimming the heap before the pause was not built, because the buffers
+  are in use until then.
+
+These ran alternately on an idle 32-core VM, with 15 volumes and 80,000 writes/s. Each figure is the longest request of one run of `scripts/test-handover server --command 'node restart controller-1'`.
+`experiments/restart-and-clone-switches.patch` has the switches, for the commit "Wait for the destination's new size in the resize test".
+
+| Variant | fio (ms) | Main job, from the scheduled send (ms) |
+|---|---|---|
+| Neither | 119, 120, 115 | 185, 95, 137 |
+| Four threads | 75, 72, 77 | 119, 82, 76 |
+| The child | 114, 99, 116 | 125, 97, 223 |
+| Both (**chosen**) | 66, 72, 67 | 64, 68, 68 |
+
+| Other runs with both | Longest request (ms) |
+|---|---|
+| `server`, two runs of one `cluster restart`, on that VM | 60 and 70 for fio; 60 and 47 for the main job |
+| `guest`, three of `cluster restart`, on that VM | 30 on vhost-user-blk, 30 on QEMU's NBD client, 32 on kernel NBD. A control without restarts had 42. |
+| `server` with two of `cluster restart`, at a load average of 45 | 114 for fio, and **1,469** for the main job. It had no control, so a backlog from the load is not excluded. |
+| `guest` at a load average of 90 | **209, 301** and 189 |
+| `systemd`, whose daemons are emulated too | 2,523, with no error |
+
+The end-to-end test `clients_of_every_frontend_continue_and_only_those_with_tls_reconnect` failed once after these changes, and its message was not kept. It then passed 36 times, and the cause is unknown.
+
 ## What remains
 
-- The pause on an idle machine, and on disks. One early run on a busy disk had 354 ms, and the assignment cache is synced during the pause.
+- The pause on disks. One early run on a busy disk had 354 ms, and the assignment cache is synced during the pause.
 - The phase `restart` with 400 servers, on a machine of its own.
 - The pause grows with the links and the commits. More than 15 volumes on one node are unmeasured.
-- `execve` unmaps each vhost-user guest's memory. That is unmeasured for a large guest.
+- The pause with a large vhost-user guest is unmeasured.
 - NBD connections with TLS are closed, because their session state cannot pass to the new process.

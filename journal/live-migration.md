@@ -69,6 +69,17 @@ These are from a 32-core VM with a load average of 50 to 100 from other work. Th
 No run had an error. The degraded run has no control of its own. In the simulator, its move takes under 40 ms. `migration --kill-qemu` passes too.
 `virsh migrate --live` ran there and back once by hand, with Debian 12's libvirt and QEMU 7.2. Both hosts were one machine in every run.
 
+These runs followed the [fix for repeated writes](repeated-writes.md). None had an error.
+
+| `scripts/test-handover` | Machine | NBD; vhost-user (ms) | Control |
+|---|---|---|---|
+| `migration --rounds 20` | Load average 50 to 160 | 260; 243 | 282; 212 |
+| `migration --rounds 5` | Idle | 99; 63 | 62; 53 |
+| `migration --rounds 5 --degraded` | Idle | 63; 58 | The same |
+| `move --degraded`, with fio on the host | Idle | 11 | |
+| `libvirt --rounds 1`, which runs `virsh migrate --live` there and back | Busy | 105; 40 | |
+| `migration --kill-qemu --rounds 1` | Busy | 212; 175 | |
+
 ## What remains
 
 - Two real hosts, and KVM.

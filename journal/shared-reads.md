@@ -33,3 +33,24 @@ Each replica process has one table, keyed by inode and by a group of 64 slots. A
   If that store is deleted, one interval can last two passes.
 
 The limit on seeds counted a clone in its check like one in its rebuild, so only four checks overlapped on a disk. A check now counts a quarter.
+
+## Results
+
+Each row is one run of `scripts/time-clones`, with 200 clones of 2 GiB on 12 disks on tmpfs. The rows are from different 32-core VMs and were not alternated, so they give no exact gain for each change.
+`experiments/restart-and-clone-switches.patch` has switches for that.
+
+| Version | Machine | First 50 clones spread | Drain | Refill |
+|---|---|---|---|---|
+| Before | Idle | 122 s | 52 s | Did not fit the run |
+| Shared reads | Load average 30 to 65 | 50 s | 25 s | 28 s |
+| And 16 checks on a disk | Idle | 60 s | 16 s | Did not fit the run |
+
+The second run did a loss, a drain and a refill, and then checked random reads of every clone. It ended with 49 to 56 replicas and at most 2,099 MiB on each of 11 disks, and at most 656 KiB for a replica.
+In the third, a creation took 47 ms, and at most 63, once the base had spread.
+
+## What remains
+
+- **Reads of all clones at once have become slow.** The third run gave 805 MiB/s for 200 clones and 4,142 for one volume, and the second 1,308 and 2,109. An [earlier commit](golden-images.md#measurements) had 5,284
+  and 4,665. The cause is not confirmed. In a local run the busiest process stayed near one core, which suggests that the light volumes stay on one event loop.
+- **A drain can nearly stop on an overloaded machine.** `nice scripts/time-clones drain --size 256M`, at load averages of 50 to 300, exceeded its 600 s with and without the shared reads. A batch of moves
+  first took 1 s, and then 13 s or more, after which the manager replaced its targets. That script sets a grace period of 2 s. The cause is not confirmed.
