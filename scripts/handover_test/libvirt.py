@@ -10,11 +10,23 @@ from pathlib import Path
 from urllib.parse import parse_qs, urlsplit
 from xml.sax.saxutils import escape, quoteattr
 
-from harness import BackgroundCommand, TemporaryCluster, report_progress, run_command, wait_until
+from harness import (
+    BackgroundCommand,
+    TemporaryCluster,
+    report_progress,
+    run_command,
+    wait_until,
+)
 from harness.guest_machine import KERNEL_ARGUMENTS, Guest, build_initramfs
 
 from .guest import DISKS, PROGRAMS, STEPS_PATH, parse_guest_output
-from .migration import FRONTENDS, NODES, attach_destination, degrade_volumes, wait_for_move
+from .migration import (
+    FRONTENDS,
+    NODES,
+    attach_destination,
+    degrade_volumes,
+    wait_for_move,
+)
 from .rounds import FIO_ARGUMENTS
 
 DOMAIN_NAME = "guest"
