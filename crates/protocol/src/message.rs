@@ -40,6 +40,9 @@ pub enum Request {
     JoinChannel(JoinRequest),
     /// The controller sends nothing more on this channel. Answered by `LeaveChannel`. Since protocol 6.
     LeaveChannel,
+    /// The reads of these views, and the mutations if the head is among them, count as copies in a
+    /// [`LoadReport`]. Since protocol 6.
+    SetBackgroundViews(Vec<View>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,7 +77,7 @@ pub struct LoadReport {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ResourceLoad {
     pub tenant_bytes_per_second: u64,
-    /// Of rebuilds, repairs and checks.
+    /// Of rebuilds, repairs, checks, backups and restores.
     pub copy_bytes_per_second: u64,
 }
 

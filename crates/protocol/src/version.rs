@@ -101,7 +101,10 @@ impl Versioned for Request {
     fn get_min_version(&self) -> ProtocolVersion {
         match self {
             Self::Store(request) => request.get_min_version(),
-            Self::Flush { .. } | Self::JoinChannel(_) | Self::LeaveChannel => ProtocolVersion::V6,
+            Self::Flush { .. }
+            | Self::JoinChannel(_)
+            | Self::LeaveChannel
+            | Self::SetBackgroundViews(_) => ProtocolVersion::V6,
             Self::Open(_) | Self::Ping | Self::Confirm | Self::AllowPolling => ProtocolVersion::V5,
         }
     }

@@ -285,7 +285,9 @@ impl DataPath {
             client = Some(handle);
             Ok(task)
         })?;
-        self.shards.iter().for_each(|shard| shard.send(ShardInput::MeasureLinks(self.last_client)));
+        for shard in self.shards.iter() {
+            shard.send(ShardInput::AddBackgroundClient(self.last_client, view));
+        }
         Ok(client.expect("the task was built"))
     }
 

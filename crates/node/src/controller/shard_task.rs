@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use pipevol_io::{Context, Mailbox, OffloadPolicy, Task, Turn};
-use pipevol_protocol::{Epoch, Frame, Request, ShardIndex, ShardKey};
+use pipevol_protocol::{Epoch, Frame, Request, ShardIndex, ShardKey, View};
 use pipevol_replication::{
     BatchMerger, ClientId, CopyBudget, ShardAction, ShardCommand, ShardController, ShardLimits,
     ShardReport, ShardRequest,
@@ -20,7 +20,7 @@ pub enum ShardInput {
     AddClient(ClientId, Mailbox<ClientInput>),
     RemoveClient(ClientId),
     /// See [`ShardController::add_background_client`].
-    MeasureLinks(ClientId),
+    AddBackgroundClient(ClientId, View),
     /// A client's rate depends on the latency of its requests.
     AllowPolling,
     Exit,
@@ -79,7 +79,9 @@ impl Task for ShardTask {
                     connections.queue_frame(Frame::new(Epoch::default(), Request::AllowPolling));
                 }
             }
-            ShardInput::MeasureLinks(id) => self.controller.add_background_client(id),
+            ShardInput::AddBackgroundClient(id, view) => {
+                self.controller.add_background_client(id, view)
+            }
             ShardInput::Exit => self.is_exiting = true,
         }
     }

@@ -56,6 +56,11 @@ impl CopyBudget {
         }
     }
 
+    /// A tenant of this node is active. All of its links pass through one network interface.
+    pub fn record_tenant_request(&self, now: Instant) {
+        self.0.lock().values_mut().for_each(|window| window.record_tenant_request(now));
+    }
+
     /// This node's tenants have moved `bytes` on each of `resources`, which raises the floors of their windows.
     pub fn record_tenant_bytes(&self, now: Instant, resources: &[Resource], bytes: u64) {
         let windows = &mut *self.0.lock();

@@ -31,6 +31,8 @@ struct Scenario {
     temporary_delay: Duration,
     /// Each packet also waits for a core, for a random time up to this.
     max_core_wait: Duration,
+    /// Each controller node has a tenant whose traffic is negligible.
+    has_light_tenants: bool,
 }
 
 const GIGABIT_LINK: Scenario = Scenario {
@@ -42,6 +44,7 @@ const GIGABIT_LINK: Scenario = Scenario {
     has_load_reports: true,
     temporary_delay: Duration::ZERO,
     max_core_wait: Duration::ZERO,
+    has_light_tenants: true,
 };
 
 struct Link {
@@ -121,6 +124,9 @@ fn run_scenario(scenario: &Scenario) -> (f64, Duration) {
             }
             Packet::Ping { budget_index } => {
                 budgets[budget_index].record_ping(ADDRESS, now - sent_at, round_trip);
+                if scenario.has_light_tenants {
+                    budgets[budget_index].record_tenant_request(now);
+                }
                 if now >= measured_from {
                     max_delay = max_delay.max(now - sent_at - round_trip);
                 }
@@ -183,6 +189,19 @@ fn waits_for_a_core_do_not_starve_the_copies_of_several_controllers() {
 fn queue_of_many_controllers_is_not_taken_for_jitter() {
     let (_, max_delay) = run_scenario(&Scenario { controller_count: 16, ..GIGABIT_LINK });
     assert!(max_delay < Duration::from_millis(40), "{max_delay:?}");
+}
+
+#[test]
+fn queue_is_longer_only_while_neither_node_has_a_tenant() {
+    let idle = Scenario { has_light_tenants: false, ..GIGABIT_LINK };
+    let (_, max_delay) = run_scenario(&idle);
+    assert!((1500..4000).contains(&max_delay.as_micros()), "{max_delay:?}");
+    for scenario in
+        [Scenario { tenant_queue_depth: 1, ..idle }, Scenario { has_load_reports: false, ..idle }]
+    {
+        let (_, max_delay) = run_scenario(&scenario);
+        assert!(max_delay < Duration::from_micros(1500), "{max_delay:?}");
+    }
 }
 
 #[test]

@@ -11,6 +11,7 @@ use pipevol_protocol::ResourceLoad;
 use super::Resource;
 use super::jitter::Jitter;
 use super::load_meter::MeanRate;
+use crate::timing::ACTIVE_CHECK_INTERVAL;
 
 const MIN_WINDOW_BYTES: f64 = 32_768.0;
 /// Fills 25 Gbit/s at a round trip of 2.5 ms.
@@ -39,6 +40,10 @@ const AMBIENT_DELAY_LIFETIME: Duration = Duration::from_secs(1);
 const PING_PERCENTILE: usize = 85;
 /// Bounds the memory of an interval in which no transfer completes.
 const MAX_PING_COUNT: usize = 256;
+/// The target delay is this many times longer while neither node has a tenant, as in the restore of a cluster.
+const IDLE_TARGET_FACTOR: u32 = 4;
+/// A replica node's mean rate of tenants takes about as long to decay to zero.
+const TENANT_ACTIVITY_PERIOD: Duration = Duration::from_secs(3);
 
 struct Tuning {
     initial_bytes: f64,
@@ -117,6 +122,8 @@ pub(super) struct Window {
     peak_rate: f64,
     /// Of this controller node alone.
     pub tenant_rate: MeanRate,
+    /// This controller node has had no recent tenant from then on.
+    idle_since: Instant,
     copy_rate: MeanRate,
     /// With its time of arrival. A replica of protocol 5 reports none.
     pub reported_load: Option<(Instant, ResourceLoad)>,
@@ -145,6 +152,8 @@ impl Window {
             jitter: Jitter::default(),
             peak_rate: 0.0,
             tenant_rate: MeanRate::default(),
+            // Each active shard reports within that time.
+            idle_since: now + 2 * ACTIVE_CHECK_INTERVAL,
             copy_rate: MeanRate::default(),
             reported_load: None,
         }
@@ -160,6 +169,10 @@ impl Window {
         let share_bytes = (limit_bytes as u64).div_ceil(self.account_count);
         self.interval.has_refused_transfer |= inflight_bytes >= share_bytes;
         share_bytes
+    }
+
+    pub fn record_tenant_request(&mut self, now: Instant) {
+        self.idle_since = now + TENANT_ACTIVITY_PERIOD;
     }
 
     pub fn record_ping(&mut self, round_trip: Duration, min_round_trip: Duration) {
@@ -213,8 +226,8 @@ impl Window {
         latency: Duration,
         delay: Duration,
     ) {
-        let target_delay = (self.base_latency / 2 + self.ambient_delay / 4)
-            .max(get_tuning(self.resource).min_target_delay);
+        let target_delay =
+            (self.base_latency / 2 + self.ambient_delay / 4).max(self.get_min_target_delay(now));
         let mut factor = (latency.saturating_sub(delay) + target_delay).div_duration_f64(latency);
         if delay < target_delay / 2 {
             factor = factor.max(MIN_GROWTH_FACTOR);
@@ -250,7 +263,7 @@ impl Window {
         let relevant_delay =
             if is_shared { self.ambient_delay } else { self.ambient_delay.max(delay) };
         let is_outdated =
-            relevant_delay > tuning.min_target_delay && self.ambient_delay_expires_at <= now;
+            relevant_delay > self.get_min_target_delay(now) && self.ambient_delay_expires_at <= now;
         self.phase = match self.phase {
             Phase::Normal if is_outdated => Phase::Draining,
             Phase::Draining => Phase::Measuring,
@@ -258,6 +271,14 @@ impl Window {
             Phase::Refilling { limit_bytes } if limit_bytes >= self.limit_bytes => Phase::Normal,
             phase => phase,
         };
+    }
+
+    fn get_min_target_delay(&self, now: Instant) -> Duration {
+        let is_idle = self.idle_since <= now
+            && self
+                .get_reported_load(now)
+                .is_some_and(|(load, _)| load.tenant_bytes_per_second == 0);
+        get_tuning(self.resource).min_target_delay * if is_idle { IDLE_TARGET_FACTOR } else { 1 }
     }
 
     fn compute_floor_bytes(&self, now: Instant, latency: Duration) -> f64 {

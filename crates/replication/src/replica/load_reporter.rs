@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use pipevol_protocol::{
     BlockRange, BlockRun, LoadReport, MAX_LIST_LENGTH, MAX_TRANSFER_BLOCKS, Mutation, StoreRequest,
+    View,
 };
 
 use super::ReplicaShardConfig;
@@ -28,6 +29,8 @@ pub(super) struct LoadReporter {
     /// These do not cross the link.
     verified_block_count: u64,
     next_update_at: Option<Instant>,
+    /// See [`pipevol_protocol::Request::SetBackgroundViews`].
+    pub background_views: Vec<View>,
 }
 
 impl LoadReporter {
@@ -40,13 +43,16 @@ impl LoadReporter {
     ) -> Option<LoadReport> {
         match request {
             StoreRequest::Mutate { mutations, .. } => {
+                let block_count = self.select_block_count(View::Head);
                 for mutation in mutations {
                     if let Mutation::Write { data, .. } = mutation {
-                        self.tenant_block_count += data.block_count();
+                        *block_count += data.block_count();
                     }
                 }
             }
-            StoreRequest::Read { range, .. } => self.tenant_block_count += count_blocks(range),
+            StoreRequest::Read { view, range, .. } => {
+                *self.select_block_count(*view) += count_blocks(range)
+            }
             StoreRequest::ReadVersions { keys, .. } => self.copied_block_count += keys.len() as u64,
             StoreRequest::Repair { versions, .. } => {
                 let runs = versions.iter().filter(|(_, run)| matches!(run, BlockRun::Data(_)));
@@ -60,11 +66,13 @@ impl LoadReporter {
         if Some(now) < self.next_update_at {
             return None;
         }
-        let next = Self { next_update_at: Some(now + UPDATE_INTERVAL), ..Self::default() };
-        let counts = std::mem::replace(self, next);
-        let [tenant_bytes, copied_bytes, verified_bytes] =
-            [counts.tenant_block_count, counts.copied_block_count, counts.verified_block_count]
-                .map(|block_count| block_count * BLOCK_BYTES);
+        self.next_update_at = Some(now + UPDATE_INTERVAL);
+        let [tenant_bytes, copied_bytes, verified_bytes] = [
+            &mut self.tenant_block_count,
+            &mut self.copied_block_count,
+            &mut self.verified_block_count,
+        ]
+        .map(|block_count| std::mem::take(block_count) * BLOCK_BYTES);
         let link = config.load_meters.link.record_bytes(now, tenant_bytes, copied_bytes);
         let disk =
             config.load_meters.disk.record_bytes(now, tenant_bytes, copied_bytes + verified_bytes);
@@ -73,6 +81,13 @@ impl LoadReporter {
             disk,
             has_disk_backlog: config.maintenance_budget.has_backlog(now),
         })
+    }
+
+    fn select_block_count(&mut self, view: View) -> &mut u64 {
+        match self.background_views.contains(&view) {
+            true => &mut self.copied_block_count,
+            false => &mut self.tenant_block_count,
+        }
     }
 }
 

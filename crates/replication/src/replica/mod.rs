@@ -351,6 +351,7 @@ impl ReplicaShard {
                 return refuse("the fence cannot change on an open link");
             }
             Request::AllowPolling => {}
+            Request::SetBackgroundViews(views) => self.load_reporter.background_views = views,
             Request::Ping => self.send_response(Response::Pong),
             Request::Flush { through, round } => {
                 self.get_store().handle_request(now, StoreRequest::Sync { through });

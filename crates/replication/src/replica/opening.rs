@@ -48,6 +48,7 @@ impl ReplicaShard {
         }
         let (last_sequence, flushes) = Default::default();
         let version = request.version.min(ProtocolVersion::LATEST);
+        self.load_reporter.background_views.clear();
         self.session = Some(Session {
             link,
             fence,

@@ -136,10 +136,11 @@ impl ShardController {
         link.latency.record_ping(round_trip);
         let min_round_trip = link.min_round_trip.map_or(round_trip, |min| min.min(round_trip));
         link.min_round_trip = Some(min_round_trip);
-        if self.jobs.has_link_transfer() {
-            self.copy_budget.record_ping(peer.address, round_trip, min_round_trip);
-        }
         peer.confirmed_round = peer.confirmed_round.max(ping.round);
+        if self.is_copying() {
+            let address = self.replicas.peers[index].address;
+            self.copy_budget.record_ping(address, round_trip, min_round_trip);
+        }
         self.repeat_reports(Some(previous_ping_at));
         Ok(())
     }
@@ -288,7 +289,13 @@ impl ShardController {
         }
     }
 
+    /// Whether the copy budget needs pings on this shard's links.
+    fn is_copying(&self) -> bool {
+        !self.background_clients.is_empty() || self.jobs.has_link_transfer()
+    }
+
     fn record_tenant_bytes(&mut self, now: Instant) {
+        self.background_clients.publish_state(now, &mut self.replicas, &self.copy_budget);
         for peer in &mut self.replicas.peers {
             let Some(link) = &mut peer.link else { continue };
             let block_count = std::mem::take(&mut link.written_block_count)
@@ -524,7 +531,7 @@ impl ShardController {
             .iter_required()
             .filter_map(Peer::get_open_link)
             .all(|link| link.pending_ping.is_none());
-        let is_copying = self.jobs.has_link_transfer();
+        let is_copying = self.is_copying();
         for peer in &mut self.replicas.peers {
             let measures_queue = is_copying && (may_start_round || !peer.is_required());
             let is_compared = peer.is_required();

@@ -15,7 +15,7 @@ use super::replica_set::{QueryKey, ReplicaSet};
 use super::scan::merge_ranges;
 use super::traversal::{ScanLimits, Traversal};
 use super::{Phase, ShardController};
-use crate::exchange::{AttemptStep, Check, ClientId, Failure, LinkId, Report};
+use crate::exchange::{AttemptStep, Check, Failure, LinkId, Report};
 
 /// A client counts as active for this long after a request.
 const CLIENT_ACTIVITY_PERIOD: Duration = Duration::from_millis(100);
@@ -113,8 +113,6 @@ pub(super) struct JobTable {
     /// The last rebuild stopped at a version that stayed unreadable during its retries.
     has_exhausted_retries: bool,
     pub scrub_cursor: BlockIndex,
-    /// See [`ShardController::add_background_client`].
-    pub background_clients: Vec<ClientId>,
 }
 
 impl JobTable {
@@ -145,9 +143,8 @@ impl JobTable {
         self.insert(Job::Broadcast { broadcast, queries: None });
     }
 
-    /// Whether the budget needs pings on this shard's links.
     pub fn has_link_transfer(&self) -> bool {
-        !self.background_clients.is_empty() || self.jobs.iter().any(|(_, job)| {
+        self.jobs.iter().any(|(_, job)| {
             matches!(job, Job::Traversal { budget: Some(budget), .. } if budget.has_link_transfer())
         })
     }

@@ -3,6 +3,7 @@
 //! Inputs only record what happened. `poll_action` then advances the whole shard once, so that a
 //! batch of requests leaves as a few frames, and one acknowledgement completes many writes.
 
+mod background_clients;
 mod blocked_writes;
 mod broadcast;
 mod bulk_window;
@@ -51,6 +52,7 @@ use pipevol_protocol::{
 };
 use slotmap::KeyData;
 
+use self::background_clients::BackgroundClients;
 use self::change_queue::ChangeQueue;
 use self::durability::Durability;
 use self::failure_detector::CheckTimer;
@@ -154,6 +156,7 @@ pub struct ShardController {
     flush_predictor: FlushPredictor,
     reads: ReadTable,
     jobs: JobTable,
+    background_clients: BackgroundClients,
     copy_budget: CopyBudget,
     target_throttle: TargetThrottle,
     slow_replicas: SlowReplicas,
@@ -202,6 +205,7 @@ impl ShardController {
             flush_predictor: FlushPredictor::default(),
             reads: ReadTable::default(),
             jobs: JobTable::default(),
+            background_clients: BackgroundClients::default(),
             copy_budget,
             target_throttle: TargetThrottle::default(),
             slow_replicas: SlowReplicas::default(),
@@ -233,6 +237,7 @@ impl ShardController {
                 return self.write_fence.extend_deadline(client, &requests, deadline);
             }
         };
+        self.background_clients.record_request(requester.client);
         match operation {
             ShardOperation::Change { change, is_durable, proof, sent_before, forwarded } => {
                 self.queued_changes.push_back(

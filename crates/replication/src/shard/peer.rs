@@ -5,7 +5,8 @@ use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use pipevol_protocol::{
-    DiskId, Progress, ProtocolVersion, ReplicaLatencies, Round, Sequence, ShardState, SpaceShortage,
+    DiskId, Progress, ProtocolVersion, ReplicaLatencies, Round, Sequence, ShardState,
+    SpaceShortage, View,
 };
 
 use super::confirmation::LinkRounds;
@@ -122,6 +123,8 @@ pub(super) struct LinkState {
     pub pending_probe_at: Option<Instant>,
     pub answered_probe_at: Option<Instant>,
     pub read_window: ReadWindow,
+    /// As the replica was last told.
+    pub background_views: Vec<View>,
     /// When the reply to the oldest pending query was due, as of the last check.
     pub oldest_query_at: Option<Instant>,
     /// When the oldest pending query was last answered. Answers to later ones do not hide one that hangs.
@@ -163,6 +166,7 @@ impl LinkState {
             pending_probe_at: None,
             answered_probe_at: None,
             read_window: ReadWindow::default(),
+            background_views: Vec::new(),
             oldest_query_at: None,
             query_progress_at: now,
         }

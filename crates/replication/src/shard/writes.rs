@@ -29,12 +29,12 @@ impl ShardController {
         self.has_input = true;
         self.retain_changes(|queued| queued.requester.client != client);
         self.write_fence.handle_client_closed(client);
-        self.jobs.background_clients.retain(|other| *other != client);
+        self.background_clients.remove_client(client);
     }
 
-    /// `client` charges its requests to the copy budget, which needs the round trips of this shard's pings.
-    pub fn add_background_client(&mut self, client: ClientId) {
-        self.jobs.background_clients.push(client);
+    /// `client` charges its requests for `view` to the copy budget, which needs the round trips of this shard's pings.
+    pub fn add_background_client(&mut self, client: ClientId, view: View) {
+        self.background_clients.add_client(client, view);
     }
 
     pub(super) fn retain_changes(&mut self, is_kept: impl Fn(&QueuedChange) -> bool + Copy) {
