@@ -23,7 +23,8 @@ withdraws it once a member has opened. A controller of release 0.5.0 names no me
   A controller on the member's own host is no witness. One that waits itself reports its volume as unavailable, so two cut-off controllers do not hold each other.
 - **Only link failures count.** A hung disk answers pings, and idle controllers would vouch for it.
 - **The 5 s of detection count toward the half.** Otherwise an I/O timeout of 8 s would expire beside a working member.
-- **One wait covers all attempts within an I/O timeout of each other.** A link that opens and hangs again, as with a wrong MTU, would otherwise restart the wait every 10 s.
+- **One wait covers all attempts within an I/O timeout of each other,** unless the failing shards have synced further writes. A link that opens and hangs again, as with a wrong MTU, would otherwise restart
+  the wait every 10 s. The first version lacked the exception, and the promise check found that an uplink which failed twice within 30 s left one copy after 7 s.
 
 ## Results
 

@@ -53,7 +53,7 @@ def cut_off_controller_briefly(context: Context) -> None:
             time.sleep(0.2)
         cluster.end_faults()
         volume.wait_for_requests()
-        # A second cut shares the first one's wait, so it only must fail no request.
+        # A second cut may share the first one's wait, so it only must fail no request.
         cut_off_controller(context, volume)
         time.sleep(SHORT_CUT_DURATION_S)
         cluster.end_faults()

@@ -6,26 +6,53 @@
 
 use std::time::{Duration, Instant};
 
-use pipevol_protocol::DiskId;
+use pipevol_protocol::{DiskId, Position};
 
 use super::attempt::Stage;
+use super::context::VolumeContext;
 use super::{Phase, VolumeController};
 use crate::exchange::Failure;
 use crate::timing::DEAD_TIMEOUT;
 
 #[derive(Default)]
-pub(super) struct PartitionGuard {
-    /// The end of the wait, and the time of the latest request that it applied to.
-    wait: Option<(Instant, Instant)>,
+pub(super) struct PartitionGuard(Option<Wait>);
+
+struct Wait {
+    end: Instant,
+    /// The time of the latest request that it applied to, and each shard's watermark then.
+    requested_at: Instant,
+    watermarks: Vec<Position>,
 }
 
 impl PartitionGuard {
-    /// Returns whether the manager may defer a request at `now`. Clients have already waited for `stall`. One wait
-    /// covers all requests within `io_timeout` of each other, so a link that opens and hangs again cannot extend it.
-    fn permits_deferral(&mut self, now: Instant, io_timeout: Duration, stall: Duration) -> bool {
-        let current = self.wait.filter(|(_, requested_at)| now < *requested_at + io_timeout);
-        let end = current.map_or(now + (io_timeout / 2).saturating_sub(stall), |(end, _)| end);
-        self.wait = Some((end, now));
+    /// Returns whether the manager may defer a request at `now` that removes `members`.
+    ///
+    /// A link that opens and hangs again must not extend the wait. Another therefore starts only after an I/O
+    /// timeout without such a request, or once each shard that reports a failure has synced further writes.
+    fn permits_deferral(
+        &mut self,
+        now: Instant,
+        context: &VolumeContext,
+        members: &[DiskId],
+    ) -> bool {
+        let io_timeout = Duration::from_millis(context.spec.io_timeout_ms);
+        let watermarks = context.list_watermarks();
+        let failures = context.shard_statuses.iter().enumerate().flat_map(|(index, status)| {
+            let peers = status.peers.iter().filter(|peer| members.contains(&peer.disk));
+            peers.filter_map(move |peer| Some((index, peer.failure.as_ref()?)))
+        });
+        let failures = Vec::from_iter(failures);
+        let current = self.0.take().filter(|wait| {
+            let has_served = !failures.is_empty()
+                && failures.iter().all(|(index, _)| watermarks[*index] > wait.watermarks[*index]);
+            now < wait.requested_at + io_timeout && !has_served
+        });
+        // Clients have already waited for that verdict.
+        let is_unresponsive =
+            failures.iter().any(|(_, failure)| **failure == Failure::Unresponsive);
+        let stall = if is_unresponsive { DEAD_TIMEOUT } else { Duration::ZERO };
+        let end = current.map_or(now + (io_timeout / 2).saturating_sub(stall), |wait| wait.end);
+        self.0 = Some(Wait { end, requested_at: now, watermarks });
         now < end
     }
 }
@@ -49,11 +76,9 @@ impl VolumeController {
             return self.context.committer.withdraw_proposal();
         }
         removed.retain(|disk| !has_opened(disk) && self.is_unreachable(*disk));
-        let is_unresponsive =
-            |disk: &DiskId| self.find_failure(*disk) == Some(&Failure::Unresponsive);
-        let stall = if removed.iter().any(is_unresponsive) { DEAD_TIMEOUT } else { Duration::ZERO };
-        let io_timeout = Duration::from_millis(spec.io_timeout_ms);
-        if !removed.is_empty() && !self.partition_guard.permits_deferral(now, io_timeout, stall) {
+        if !removed.is_empty()
+            && !self.partition_guard.permits_deferral(now, &self.context, &removed)
+        {
             removed.clear();
         }
         self.context.committer.set_unreachable_members(removed);

@@ -73,17 +73,31 @@ fn takeover_during_a_short_partition_keeps_every_member() -> CheckResult {
 }
 
 #[test]
-fn second_partition_within_the_io_timeout_does_not_extend_the_wait() -> CheckResult {
+fn second_partition_has_its_own_wait_if_the_volume_has_served_meanwhile() -> CheckResult {
     let mut simulation = start_two_volumes()?;
     cut_links(&mut simulation);
     simulation.submit_request(build_write(0));
     simulation.run_for(8 * SECOND)?;
     simulation.cluster.remove_cuts(&CUTS);
     simulation.run_for(10 * SECOND)?;
+    simulation.write_stripes(2)?;
     cut_links(&mut simulation);
     let latency = time_write(&mut simulation)?;
-    assert!(latency < 6 * SECOND, "the write took {latency:?}");
+    assert!((14 * SECOND..16 * SECOND).contains(&latency), "the write took {latency:?}");
     simulation.check_recovery()
+}
+
+#[test]
+fn link_that_opens_and_hangs_again_does_not_extend_the_wait() -> CheckResult {
+    let mut simulation = start_two_volumes()?;
+    // The witness is idle, and its pings still pass.
+    let faults = NetworkFaults { store_request_delay: 100 * SECOND, ..Default::default() };
+    REPLICAS[..2].iter().for_each(|node| simulation.cluster.set_network_faults(*node, faults));
+    assert_reaches_path("commit waits, because other controllers reach its removed member", || {
+        let latency = time_write(&mut simulation)?;
+        assert!(latency < 18 * SECOND, "the write took {latency:?}");
+        Ok(())
+    })
 }
 
 #[test]
