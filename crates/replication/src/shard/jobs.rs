@@ -21,6 +21,9 @@ use crate::exchange::{AttemptStep, Check, Failure, LinkId, Report};
 const CLIENT_ACTIVITY_PERIOD: Duration = Duration::from_millis(100);
 /// Beside a client, the scrub keeps its rate with scans that are this many times shorter.
 const ACTIVE_SCRUB_DIVISOR: u32 = 8;
+/// Beside a client, a rebuild's scans are this many times shorter. A write would wait 0.6 ms for the comparison
+/// of a whole one, and as long again in the store.
+const ACTIVE_REBUILD_DIVISOR: u32 = 4;
 /// Further damage is left to the scrub that the first repair starts.
 const MAX_READ_REPAIR_COUNT: usize = 4;
 const SCRUB_PASS_INTERVAL: Duration = Duration::from_secs(30);
@@ -353,10 +356,11 @@ impl ShardController {
         let unreadable_timeout = self.get_unreadable_timeout(purpose);
         let scan_divisor = match purpose {
             Purpose::Scrub { .. } if has_active_client => ACTIVE_SCRUB_DIVISOR,
+            Purpose::Rebuild(_) if has_active_client => ACTIVE_REBUILD_DIVISOR,
             _ => 1,
         };
         let limits = ScanLimits {
-            index_entry_count: self.limits.scan_entry_count,
+            index_entry_count: self.limits.scan_entry_count.div_ceil(scan_divisor),
             data_entry_count: self.limits.get_data_scan_entry_count().div_ceil(scan_divisor),
         };
         let mut restorations = Vec::new();

@@ -17,7 +17,7 @@ use crate::lineage::find_rebuild_base;
 
 const MAX_CHUNK_RANGE_COUNT: usize = 256;
 /// Enough chunks for the largest window. The budget decides how many of them have data in flight.
-const MAX_COPY_CHUNK_COUNT: usize = 4;
+const MAX_COPY_CHUNK_COUNT: usize = 8;
 const MAX_CHECK_CHUNK_COUNT: usize = 16;
 /// The periodic scrub is this many times slower while a member's writes wait for its device.
 const BACKLOG_INTERVAL_FACTOR: u32 = 8;
