@@ -36,7 +36,7 @@ pub use upload::{BackupProgress, TransferTotals};
 pub use volume::VolumeClient;
 
 const BLOCK_BYTES: u64 = pipevol_protocol::BLOCK_SIZE as u64;
-/// The packs that one transfer has in memory.
+/// The packs that one transfer processes at once.
 const CONCURRENT_PACK_COUNT: usize = 8;
 /// The requests for small objects that one operation has outstanding.
 const CONCURRENT_REQUEST_COUNT: usize = 16;

@@ -24,6 +24,8 @@ use crate::{
     BLOCK_BYTES, BackupError, BackupRecord, CONCURRENT_PACK_COUNT, Repository, Result, VolumeClient,
 };
 
+/// A pack takes as long to read, compress, encrypt and sign as to send, and each thread needs one meanwhile.
+const CONCURRENT_UPLOAD_COUNT: usize = 2 * CONCURRENT_PACK_COUNT;
 /// A region with few changes has one pack, so this many keep all connections busy.
 const CONCURRENT_REGION_COUNT: usize = CONCURRENT_PACK_COUNT;
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(2);
@@ -89,7 +91,7 @@ impl Repository {
                 }
                 _ => None,
             };
-            let pack_permits = Arc::new(Semaphore::new(CONCURRENT_PACK_COUNT));
+            let pack_permits = Arc::new(Semaphore::new(CONCURRENT_UPLOAD_COUNT));
             let (repository, submission_lock) = (self.clone(), Mutex::default());
             let upload = Upload {
                 repository,

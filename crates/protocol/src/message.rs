@@ -79,6 +79,7 @@ pub struct ResourceLoad {
     pub tenant_bytes_per_second: u64,
     /// Of rebuilds, repairs, checks, backups and restores.
     pub copy_bytes_per_second: u64,
+    pub has_active_tenant: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

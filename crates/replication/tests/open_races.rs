@@ -1,4 +1,5 @@
-//! An `Open` that races a `Clone` into its directory, a newer link or an inspection.
+//! An `Open` that races a `Clone` into its directory, a newer link or an inspection, and the load reports
+//! of an open link.
 
 use std::collections::VecDeque;
 use std::time::Instant;
@@ -120,6 +121,25 @@ fn create_replicas() -> (Replica, Replica, MemoryDisk) {
     source.send_request(Request::Store(request));
     assert!(source.finish_request(&mut disk).is_none());
     (source, Replica::new(CLONE, &locks), disk)
+}
+
+#[test]
+fn reads_of_a_background_view_are_reported_as_copies() {
+    let (mut replica, _, mut disk) = create_replicas();
+    let view = View::Snapshot(SNAPSHOT);
+    let mut read_block = |replica: &mut Replica, view| {
+        replica.now += std::time::Duration::from_secs(1);
+        replica.send_request(Request::Store(StoreRequest::Read { tag: Tag(1), view, range: 0..1 }));
+        match replica.finish_request(&mut disk) {
+            Some(Response::Load(report)) => Some(report.link),
+            _ => None,
+        }
+    };
+    assert_eq!(read_block(&mut replica, view), None);
+    replica.send_request(Request::SetBackgroundViews(vec![view]));
+    let load = read_block(&mut replica, view).unwrap();
+    assert!(load.copy_bytes_per_second > 0 && !load.has_active_tenant, "{load:?}");
+    assert_eq!(read_block(&mut replica, View::Head), None);
 }
 
 #[test]

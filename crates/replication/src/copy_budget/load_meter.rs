@@ -10,6 +10,8 @@ use parking_lot::Mutex;
 use pipevol_protocol::ResourceLoad;
 
 const DECAY_TIME: Duration = Duration::from_millis(250);
+/// A tenant counts as active for this long after a request.
+pub(super) const TENANT_ACTIVITY_PERIOD: Duration = Duration::from_millis(250);
 
 /// An exponentially weighted mean, in bytes per second.
 #[derive(Clone, Copy, Default)]
@@ -43,11 +45,16 @@ impl LoadMeter {
         copy_bytes: u64,
     ) -> ResourceLoad {
         let [tenants, copies] = &mut *self.0.lock();
-        tenants.record_bytes(now, tenant_bytes);
+        if tenant_bytes > 0 {
+            tenants.record_bytes(now, tenant_bytes);
+        }
         copies.record_bytes(now, copy_bytes);
         ResourceLoad {
             tenant_bytes_per_second: tenants.get_rate(now) as u64,
             copy_bytes_per_second: copies.get_rate(now) as u64,
+            has_active_tenant: tenants
+                .updated_at
+                .is_some_and(|at| now < at + TENANT_ACTIVITY_PERIOD),
         }
     }
 }

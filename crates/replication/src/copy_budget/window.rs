@@ -10,7 +10,7 @@ use pipevol_protocol::ResourceLoad;
 
 use super::Resource;
 use super::jitter::Jitter;
-use super::load_meter::MeanRate;
+use super::load_meter::{MeanRate, TENANT_ACTIVITY_PERIOD};
 use crate::timing::ACTIVE_CHECK_INTERVAL;
 
 const MIN_WINDOW_BYTES: f64 = 32_768.0;
@@ -42,8 +42,6 @@ const PING_PERCENTILE: usize = 85;
 const MAX_PING_COUNT: usize = 256;
 /// The target delay is this many times longer while neither node has a tenant, as in the restore of a cluster.
 const IDLE_TARGET_FACTOR: u32 = 4;
-/// A replica node's mean rate of tenants takes about as long to decay to zero.
-const TENANT_ACTIVITY_PERIOD: Duration = Duration::from_secs(3);
 
 struct Tuning {
     initial_bytes: f64,
@@ -275,9 +273,7 @@ impl Window {
 
     fn get_min_target_delay(&self, now: Instant) -> Duration {
         let is_idle = self.idle_since <= now
-            && self
-                .get_reported_load(now)
-                .is_some_and(|(load, _)| load.tenant_bytes_per_second == 0);
+            && self.get_reported_load(now).is_some_and(|(load, _)| !load.has_active_tenant);
         get_tuning(self.resource).min_target_delay * if is_idle { IDLE_TARGET_FACTOR } else { 1 }
     }
 

@@ -40,6 +40,10 @@ impl BackgroundClients {
         if std::mem::take(&mut self.has_tenant_request) {
             budget.record_tenant_request(now);
         }
+        self.announce_views(replicas);
+    }
+
+    pub fn announce_views(&self, replicas: &mut ReplicaSet) {
         let views = Vec::from_iter(self.clients.iter().map(|(_, view)| *view));
         for link in replicas.peers.iter_mut().filter_map(|peer| peer.link.as_mut()) {
             if link.version >= ProtocolVersion::V6 && link.background_views != views {

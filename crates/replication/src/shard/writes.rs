@@ -35,6 +35,7 @@ impl ShardController {
     /// `client` charges its requests for `view` to the copy budget, which needs the round trips of this shard's pings.
     pub fn add_background_client(&mut self, client: ClientId, view: View) {
         self.background_clients.add_client(client, view);
+        self.background_clients.announce_views(&mut self.replicas);
     }
 
     pub(super) fn retain_changes(&mut self, is_kept: impl Fn(&QueuedChange) -> bool + Copy) {
