@@ -332,6 +332,41 @@ fn learner_that_stays_slow_is_replaced_or_else_joins() -> CheckResult {
 }
 
 #[test]
+fn three_copies_return_while_packet_loss_a_one_way_cut_or_a_slow_disk_lasts() -> CheckResult {
+    let faults: [fn(&mut Simulation, NodeId); 4] = [
+        |simulation, node| {
+            let faults = NetworkFaults { loss_probability: 0.03, ..Default::default() };
+            simulation.cluster.set_network_faults(node, faults)
+        },
+        |simulation, node| simulation.cluster.cut_one_way(CONTROLLER, node),
+        |simulation, node| simulation.cluster.cut_one_way(node, CONTROLLER),
+        |simulation, node| {
+            let faults = DiskFaults { constant_latency: SECOND, ..Default::default() };
+            simulation.cluster.set_disk_faults(node, faults)
+        },
+    ];
+    for (index, inject_fault) in faults.into_iter().enumerate() {
+        let manager_policy = ManagerPolicy { replacement_grace_ms: 3000, ..Default::default() };
+        let mut simulation = start_volume(ClusterConfig {
+            replica_node_count: 4,
+            manager_policy,
+            ..Default::default()
+        })?;
+        let slow_node = simulation.cluster.list_member_nodes(VOLUME)[0];
+        inject_fault(&mut simulation, slow_node);
+        while let members = simulation.cluster.list_member_nodes(VOLUME)
+            && (members.len() < 3 || members.contains(&slow_node))
+        {
+            assert!(members.len() >= 2, "fault {index} has left {members:?}");
+            assert!(simulation.cluster.get_time() < 20 * SECOND, "{members:?} after fault {index}");
+            run_load(&mut simulation, 200 * MILLISECOND)?;
+        }
+        simulation.check_recovery()?;
+    }
+    Ok(())
+}
+
+#[test]
 fn learner_that_exceeds_its_lag_is_rebuilt() -> CheckResult {
     let shard_limits = ShardLimits { max_learner_lag_block_count: 64, ..Default::default() };
     let mut simulation = start_volume(ClusterConfig { shard_limits, ..Default::default() })?;
