@@ -16,7 +16,10 @@ use crate::catalog::RegionTable;
 use crate::keys::{CatalogKind, ChainId, DataKind};
 use crate::runtime::spawn_subtask;
 use crate::volume::{flush_volume, split_into_runs, write_ranges};
-use crate::{BLOCK_BYTES, BackupError, CONCURRENT_PACK_COUNT, Repository, Result, VolumeClient};
+use crate::{
+    BLOCK_BYTES, BackupError, CONCURRENT_PACK_COUNT, JOB_PACK_COUNT, Repository, Result,
+    VolumeClient,
+};
 
 const FLUSH_INTERVAL: Duration = Duration::from_secs(2);
 const PREFETCHED_INDEX_COUNT: usize = 4;
@@ -73,7 +76,7 @@ impl Repository {
                 })
             };
             let reads = self.list_pack_reads(id, table, first_region as usize);
-            let mut offsets = pin!(reads.map_ok(restore_pack).try_buffered(CONCURRENT_PACK_COUNT));
+            let mut offsets = pin!(reads.map_ok(restore_pack).try_buffered(JOB_PACK_COUNT));
             let mut flushed_at = Instant::now();
             // Packs complete in order, so the regions before that of a pack are written.
             while let Some(offset) = offsets.try_next().await? {

@@ -36,7 +36,9 @@ pub use upload::{BackupProgress, TransferTotals};
 pub use volume::VolumeClient;
 
 const BLOCK_BYTES: u64 = pipevol_protocol::BLOCK_SIZE as u64;
-/// The packs that one transfer processes at once.
+/// The packs that a verification or a deletion has in memory.
 const CONCURRENT_PACK_COUNT: usize = 8;
+/// The same for a backup or a restore, whose packs spend half of their time on the volume's side.
+const JOB_PACK_COUNT: usize = 2 * CONCURRENT_PACK_COUNT;
 /// The requests for small objects that one operation has outstanding.
 const CONCURRENT_REQUEST_COUNT: usize = 16;

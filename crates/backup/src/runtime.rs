@@ -7,14 +7,14 @@ use std::task::{Context, Poll, ready};
 use tokio::runtime::{Builder, Runtime};
 use tokio::task::{JoinError, JoinHandle};
 
-use crate::CONCURRENT_PACK_COUNT;
+use crate::JOB_PACK_COUNT;
 
 const NICE_VALUE: i32 = 19;
 
 static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
     Builder::new_multi_thread()
-        .worker_threads(core_count.min(CONCURRENT_PACK_COUNT))
+        .worker_threads(core_count.min(JOB_PACK_COUNT))
         .thread_name("backup")
         // On Linux this changes only the calling thread, and lowering a priority needs no permission.
         .on_thread_start(|| _ = rustix::process::setpriority_process(None, NICE_VALUE))

@@ -21,12 +21,11 @@ use crate::region::RegionIndex;
 use crate::runtime::spawn_subtask;
 use crate::volume::{list_allocated, list_changes, read_blocks};
 use crate::{
-    BLOCK_BYTES, BackupError, BackupRecord, CONCURRENT_PACK_COUNT, Repository, Result, VolumeClient,
+    BLOCK_BYTES, BackupError, BackupRecord, CONCURRENT_PACK_COUNT, JOB_PACK_COUNT, Repository,
+    Result, VolumeClient,
 };
 
-/// A pack takes as long to read, compress, encrypt and sign as to send, and each thread needs one meanwhile.
-const CONCURRENT_UPLOAD_COUNT: usize = 2 * CONCURRENT_PACK_COUNT;
-/// A region with few changes has one pack, so this many keep all connections busy.
+/// A region with few changes has one pack, so this many keep several connections busy.
 const CONCURRENT_REGION_COUNT: usize = CONCURRENT_PACK_COUNT;
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -91,7 +90,7 @@ impl Repository {
                 }
                 _ => None,
             };
-            let pack_permits = Arc::new(Semaphore::new(CONCURRENT_UPLOAD_COUNT));
+            let pack_permits = Arc::new(Semaphore::new(JOB_PACK_COUNT));
             let (repository, submission_lock) = (self.clone(), Mutex::default());
             let upload = Upload {
                 repository,

@@ -16,7 +16,7 @@ use super::NodeContext;
 use super::data_path::DataPath;
 use super::job_throttle::{JobClient, JobThrottle, MemberResources, list_resources};
 
-/// For the whole process. A running job holds about 400 MiB outside the memory budget.
+/// For the whole process. A running job holds about 500 MiB outside the memory budget.
 static JOB_PERMITS: Semaphore = Semaphore::const_new(2);
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);
