@@ -105,8 +105,8 @@ impl Default for ShardLimits {
             max_retained_block_count: 1 << 19,
             frame_block_count: 32,
             max_target_lag_block_count: 16384,
-            // 0.5 s at 262,144 writes/s. The node's memory budget may allow less.
-            max_learner_lag_block_count: 1 << 17,
+            // 1 s at 262,144 writes/s. The node's memory budget may allow less.
+            max_learner_lag_block_count: 1 << 18,
             scan_entry_count: 2048,
             copy_version_count: 64,
             // 512 KiB/s covers a full 500 GB volume in 11 days.
