@@ -95,6 +95,24 @@ A backup's threads used about 4 CPU seconds for each GiB, so eight of them were 
 
 The tenant of these runs writes over a snapshot, and so to fresh pages of tmpfs. Its p99 is above 2 ms without any backup.
 
+## More packs in flight, and an idle cluster
+
+Single runs with 2 GiB and two shards on a busy 32-core VM, with everything at real-time priority. Each row adds one change.
+
+| Change | Backup, s | Restore, s |
+|---|---|---|
+| None | 1.92, 1.77, 1.77 | 4.18, 4.08, 4.08 |
+| A backup has 16 packs in flight instead of 8 | 1.07 | 4.13 |
+| The target delay is four times as long while neither node has a tenant | 0.97 | 2.17 |
+| A restore has 16 packs in flight | 1.07, 1.12 | 1.57, 2.02 |
+
+- **A pack spent half of its time before its upload,** so eight packs kept only four connections busy. The price is 150 MiB more for each job. The plain transfers now use 16 connections too, which took the upload from 0.78 to 0.45 s and the download from 0.48 to 0.3 s.
+- **A restore's window kept a queue of 0.5 ms for tenants that did not exist.** Its pings measured only the restore's own tasks. A replica now reports whether it has had a tenant's request within 250 ms, and for that it is told which views belong to jobs
+  (`shard/background_clients.rs`). Before, a job also raised its own floor. My first version waited for the tenants' mean rate to reach zero. That takes 3 to 5 s, and gained nothing here.
+- **Beside tenants a restore keeps its old rate.** A probe on a connection of its own would measure only the queues that other volumes share. It needs a task at each end, and was not built.
+- **Twice the plain download is out of reach on loopback.** A restore writes three copies, and filling the volume with fio took 1.8 to 2.1 s.
+- Of a backup's CPU time for 2 GiB, signing takes 1.9 s, compression 1.5 s and encryption 0.5 s.
+
 ## A thousand backups
 
 `scripts/time-backups many-backups` makes 1,000 increments of 64 blocks of one volume. In one run of a debug build on a busy machine, the second and the last backup each took 0.12 s. Listing all took 1.3 s, deleting one from the middle
@@ -105,7 +123,6 @@ The tenant of these runs writes over a snapshot, and so to fresh pages of tmpfs.
 - A salvage during a job has a rule, but no test. The job rules are tested only with real processes, not in the manager's simulated fleet.
 - Verification and deletion run on the leading manager, outside any budget, and end with their request's leader.
 - A restore's volume does not move to another controller node.
-- The replicas report a job's traffic as tenant traffic to other controllers.
 - Only MinIO over HTTP and a local directory were tested: not Amazon, HTTPS or NFS.
 - A crash during a write to a directory can leave a temporary file, which nothing removes.
 - A dense 4 TiB volume was not tried.

@@ -181,7 +181,7 @@ A check used to have one scan in flight, because only its reply showed where the
 - The manager's side has since been built: see [repair-budget.md](repair-budget.md) and [slow-nodes.md](slow-nodes.md).
 - **Learners** must not be waited for. `throttle_writes` looks at `Role::Target`, so give a learner another role, or it will cost a saturating client up to a third of its rate.
 - **The slow-member detector** can use the pings of a copy, which come every 2 ms. It should allow a source the budget's target delay.
-- **Backups** read through an export, so they count as tenants and raise the floors. To charge one, run its reads as a job of the shard, with a `JobBudget`.
+- What the tenant waits for on loopback has since been found: see [copy-tail.md](copy-tail.md).
 - A controller's own link has no window. Its queue shows in every ping, so copies yield to it, but their floor follows only the tenants on the replica's node.
 - The windows' bytes, at most 8 MiB for each link and as much again that waits for the target, are not charged to the node's memory budget.
 - A store's checkpoints and merges keep their own `MaintenanceBudget`.

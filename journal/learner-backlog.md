@@ -25,6 +25,8 @@ The second explains why only runs with a rebuild had a high p99 behind the throt
 A send queue with 1,024 parts and 4 MiB copies further bytes into pages of 2 MiB (`io/src/network/spool.rs`). That costs one copy for each write, and returns the request's buffer at once. If no page is ready, the queue
 shares the buffer as before, so nothing waits for the thread. A rebuild's target gets the same without a rule of its own. Large writes reach 1,024 parts only at over 64 MiB, so a saturating client of healthy members pays no copy.
 
+With one shard by default, the limit of the lag became 1 GiB, which is what two shards had together.
+
 ## Results
 
 Single runs with the trace, on that VM, with the cluster at real-time priority:
