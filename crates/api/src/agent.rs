@@ -80,6 +80,7 @@ impl Registration {
             data_dir: data_dir.into(),
             core_count: std::thread::available_parallelism().map_or(1, usize::from),
             lock_id: None,
+            master_key_ids: Vec::new(),
             is_returning: false,
             feature_level: FeatureLevel::LATEST,
         }

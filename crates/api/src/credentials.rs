@@ -9,8 +9,8 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ApiError, CertificateAuthority, ErrorCode, JoinClaims, JoinToken, NodeRole, PluginCredential,
-    Subject, TokenClaims, TokenInfo,
+    ApiError, CertificateAuthority, ErrorCode, JoinClaims, JoinToken, MIN_MASTER_KEY_LENGTH,
+    NodeRole, PluginCredential, Subject, TokenClaims, TokenInfo,
 };
 
 const MIN_SECRET_LENGTH: usize = 16;
@@ -112,6 +112,9 @@ pub struct ManagerCredentials {
     pub read_only_token: Secret,
     /// Signs node tokens and join tokens. Only managers hold it.
     pub node_key: Secret,
+    /// The first wraps the keys of encrypted volumes. The others only unwrap, until `key rotate` has run.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub master_keys: Vec<Secret>,
     pub authority: CertificateAuthority,
 }
 
@@ -121,11 +124,17 @@ impl ManagerCredentials {
             admin_token: Secret::generate(),
             read_only_token: Secret::generate(),
             node_key: Secret::generate(),
+            master_keys: vec![Secret::generate()],
             authority: CertificateAuthority::generate(),
         }
     }
 
     pub fn validate(&self) -> Result<(), ApiError> {
+        if self.master_keys.iter().any(|key| key.0.len() < MIN_MASTER_KEY_LENGTH) {
+            return Err(ErrorCode::InvalidArgument.with_message(format!(
+                "each of master_keys must have at least {MIN_MASTER_KEY_LENGTH} random characters"
+            )));
+        }
         let [admin, read_only, key] =
             [&self.admin_token, &self.read_only_token, &self.node_key].map(Secret::expose);
         let is_short = [admin, read_only, key].iter().any(|text| text.len() < MIN_SECRET_LENGTH);

@@ -42,6 +42,9 @@ pub struct Registration {
     /// A manager has assigned disks to this credential before. It is not stored.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_returning: bool,
+    /// Managers only: the master keys in its config.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub master_key_ids: Vec<pipevol_protocol::AuthenticationTag>,
     /// The highest level that the node supports.
     #[serde(default)]
     pub feature_level: FeatureLevel,

@@ -80,12 +80,24 @@ pub struct CreateProjectRequest {
     pub name: String,
     #[serde(default)]
     pub quota: Quota,
+    /// Every new volume of the project is encrypted.
+    #[serde(default)]
+    pub encrypt: bool,
+}
+
+/// An absent field keeps its value.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct ProjectSettings {
+    pub quota: Quota,
+    pub encrypt: Option<bool>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct ProjectInfo {
     pub name: String,
     pub quota: Quota,
+    pub encrypt: bool,
     pub usage: ProjectUsage,
 }
 

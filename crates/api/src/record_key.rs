@@ -45,6 +45,11 @@ impl RecordKey {
         self.compute_tag(&("description", json))
     }
 
+    /// Names the key without revealing it.
+    pub fn compute_id(&self) -> AuthenticationTag {
+        self.compute_tag(&"key id")
+    }
+
     pub fn issue_revocation(&self, name: &str, min_serial: u64) -> Revocation {
         Revocation { min_serial, tag: self.compute_tag(&("revocation", name, min_serial)) }
     }

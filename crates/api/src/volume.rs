@@ -48,6 +48,9 @@ pub struct CreateVolumeRequest {
     pub shard_count: Option<u16>,
     pub io_timeout_ms: Option<u64>,
     pub failure_domain: Option<FailureDomain>,
+    /// The volume is also encrypted if its project or its source is.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub encrypt: bool,
     #[serde(default, skip_serializing_if = "Labels::is_empty")]
     pub labels: Labels,
 }
@@ -198,6 +201,8 @@ pub struct VolumeInfo {
     #[serde(default)]
     pub min_replica_count: u8,
     pub shard_count: u16,
+    #[serde(default)]
+    pub is_encrypted: bool,
     /// The image that the volume was created from, until that is deleted.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub image: Option<String>,

@@ -29,6 +29,9 @@ pub struct SnapshotDescription {
     /// The schedule that has made the backup, and that may delete it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub schedule: Option<String>,
+    /// The volume is encrypted, so a restore is too.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_encrypted: bool,
 }
 
 /// It never changes.

@@ -4,7 +4,9 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use pipevol_api::{ManagerConfig, NodeAgent, Registration, TlsCredential, get_unix_time_ms};
+use pipevol_api::{
+    ManagerConfig, MasterKeys, NodeAgent, Registration, TlsCredential, get_unix_time_ms,
+};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
@@ -48,11 +50,14 @@ impl Candidate {
         node_refused_at: watch::Receiver<Option<Instant>>,
     ) -> Self {
         Self {
-            registration: Registration::for_current_process(
-                config.cluster_id,
-                &config.node,
-                &config.data_dir,
-            ),
+            registration: Registration {
+                master_key_ids: load_master_keys(&config).iter_ids().collect(),
+                ..Registration::for_current_process(
+                    config.cluster_id,
+                    &config.node,
+                    &config.data_dir,
+                )
+            },
             credential,
             config,
             store,
@@ -157,6 +162,7 @@ impl Candidate {
                 .authority
                 .derive_record_key()
                 .map_err(ManagerError::Config)?,
+            master_keys: load_master_keys(&self.config),
             are_records_checked: writer.are_records_checked(),
         };
         // Decoding precedes the claim, so that it does not use up the first lease.
@@ -212,4 +218,8 @@ impl Candidate {
         }
         Ok(())
     }
+}
+
+fn load_master_keys(config: &ManagerConfig) -> MasterKeys {
+    MasterKeys::new(&config.credentials.master_keys, rand::random())
 }

@@ -5,6 +5,7 @@ mod catalog;
 mod codec;
 mod copies;
 mod difference;
+mod encryption;
 mod feature_level;
 mod forwarding;
 #[cfg(test)]
@@ -26,6 +27,7 @@ pub use catalog::*;
 pub use codec::*;
 pub use copies::*;
 pub use difference::*;
+pub use encryption::*;
 pub use feature_level::*;
 pub use forwarding::*;
 pub use ids::*;

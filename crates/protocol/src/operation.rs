@@ -114,6 +114,8 @@ pub enum OperationError {
         "every healthy replica runs release 0.5.0, which cannot compare snapshots; upgrade the replica nodes"
     )]
     OutdatedReplicas,
+    #[error("the volume is encrypted, and the manager lacks its master key")]
+    MissingKey,
 }
 
 pub type OperationResult = Result<Output, OperationError>;

@@ -22,6 +22,9 @@ pub struct VolumeSpec {
     pub size_bytes: u64,
     /// Fixed at creation.
     pub shard_count: u16,
+    /// Present if the volume is encrypted, which is fixed at creation. A node must not store the key.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub encryption: Option<crate::Encryption>,
     pub io_timeout_ms: u64,
     /// The number of healthy replicas that the volume should have.
     pub replica_count: u8,

@@ -234,6 +234,7 @@ pub(crate) struct ClientPolicy {
     /// With fewer copies among the members, no write or flush is acknowledged.
     pub min_member_count: usize,
     pub copies: CopyCounter,
+    pub encryption: Option<pipevol_protocol::Encryption>,
     /// See [`pipevol_protocol::ReplicaSpec::accepts_slowness`].
     pub accepted_slow_replicas: Vec<DiskId>,
     /// See [`pipevol_protocol::ReplicaSpec::has_slow_link`].

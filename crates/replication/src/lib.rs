@@ -20,6 +20,7 @@ mod shard;
 mod striping;
 pub mod timing;
 mod volume;
+mod xts;
 
 pub use batch_merger::BatchMerger;
 pub use copy_budget::CopyBudget;
@@ -32,3 +33,4 @@ pub use router::{RequestRouter, RouterAction, RouterConfig};
 pub use shard::{ShardAction, ShardController, ShardLimits};
 pub use striping::STRIPE_BYTES;
 pub use volume::{HostEvidence, SyncProgress, VerifyError, VolumeAction, VolumeController};
+pub use xts::{Direction, XtsContext};

@@ -98,6 +98,7 @@ impl AdminRequest {
                     size_bytes: config.size_bytes,
                     replica_count: Some(config.replica_count),
                     shard_count: Some(config.shard_count),
+                    encrypt: config.is_encrypted,
                     io_timeout_ms: Some(config.io_timeout.as_millis() as u64),
                     ..Default::default()
                 };

@@ -91,7 +91,8 @@ pub fn run_seeds(
 pub fn run_seed(seed: u64, trace: Option<TraceSink>) -> SeedReport {
     let ((simulation, result), path_counts) = record_events(trace, || {
         let mut random = Random::seed_from_u64(seed);
-        let config = RunConfig::generate(&mut random);
+        let mut config = RunConfig::generate(&mut random);
+        config.volume.is_encrypted = seed % 4 == 1 && config.cluster.old_nodes.0.is_empty();
         tracing::trace!("{:?} {:?} {:?}", config.volume, config.faults, config.command_kinds);
         tracing::trace!("{:?}", config.cluster);
         let mut simulation = Simulation::start(config.cluster.clone(), config.workload);

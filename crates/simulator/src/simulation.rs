@@ -32,12 +32,15 @@ pub struct VolumeConfig {
     pub replica_count: u8,
     pub min_replica_count: u8,
     pub io_timeout: Duration,
+    /// At most one volume of a run, and its clones.
+    pub is_encrypted: bool,
 }
 
 impl Default for VolumeConfig {
     fn default() -> Self {
         let io_timeout = Duration::from_secs(30);
         Self {
+            is_encrypted: false,
             size_bytes: 4 * STRIPE_BYTES,
             shard_count: 2,
             replica_count: 3,
@@ -82,6 +85,10 @@ impl Simulation {
 
     /// Creates and attaches a volume.
     pub fn create_volume(&mut self, volume: VolumeId, config: VolumeConfig) -> CheckResult {
+        if config.is_encrypted {
+            let key = crate::cluster::create_master_keys().generate_key(volume);
+            self.cluster.get_checkers().data_key = Some(key);
+        }
         self.retry_admin_request(AdminRequest::CreateVolume(volume, config))?;
         self.cluster
             .get_checkers()

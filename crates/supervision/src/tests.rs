@@ -10,6 +10,7 @@ const VOLUME: VolumeId = VolumeId(1);
 fn build_assignment(version: u64) -> VolumeAssignment {
     let spec = VolumeSpec {
         group_step: None,
+        encryption: None,
         id: VOLUME,
         size_bytes: version << 20,
         shard_count: 1,

@@ -1,4 +1,4 @@
-//! The calls for projects and tokens.
+//! The calls for projects, tokens and keys.
 
 use reqwest::Method;
 
@@ -20,15 +20,19 @@ impl Client {
     pub async fn update_project(
         &self,
         project: &str,
-        quota: &Quota,
+        settings: &ProjectSettings,
     ) -> Result<ProjectInfo, ApiError> {
         validate_project_name(project)?;
-        self.send_json(Method::PATCH, &format!("projects/{project}"), quota).await
+        self.send_json(Method::PATCH, &format!("projects/{project}"), settings).await
     }
 
     pub async fn delete_project(&self, project: &str) -> Result<(), ApiError> {
         validate_project_name(project)?;
         self.send_empty(Method::DELETE, &format!("projects/{project}")).await
+    }
+
+    pub async fn rotate_keys(&self) -> Result<KeyRotation, ApiError> {
+        self.send_empty(Method::POST, "keys/rotate").await
     }
 
     pub async fn create_token(&self, request: &CreateTokenRequest) -> Result<TokenInfo, ApiError> {

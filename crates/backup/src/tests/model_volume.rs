@@ -142,6 +142,7 @@ impl ModelVolume {
     ) -> (SnapshotDescription, Vec<SnapshotIdentity>) {
         let snapshots = &self.lock().snapshots;
         let description = SnapshotDescription {
+            is_encrypted: false,
             schedule: None,
             volume_id: VolumeId(1),
             volume: "db".into(),

@@ -284,6 +284,7 @@ fn map_error(request: &RequestHeader, error: OperationError) -> u32 {
         | OperationError::DataLost
         | OperationError::Revoked
         | OperationError::AbsentSnapshot
+        | OperationError::MissingKey
         | OperationError::OutdatedReplicas => EIO,
     }
 }

@@ -32,6 +32,11 @@ pub fn get_assignments(
     let records = node.volumes.iter().map(|id| &cluster.volumes[id].record);
     let volumes = records
         .filter(|record| record.clone_source.is_none() && !cluster.is_record_suspect(record.id))
+        // After a loss of the metadata, a node of release 0.5.0 can register, and it would serve ciphertext.
+        .filter(|record| {
+            record.wrapped_key.is_none()
+                || node.record.registration.feature_level >= pipevol_protocol::FeatureLevel::V6
+        })
         .map(|record| VolumeAssignment {
             name: record.name.clone(),
             spec: build_spec(cluster, record, snapshot_groups.find_step(record)),
@@ -112,6 +117,7 @@ fn build_spec(
         id: record.id,
         size_bytes: record.size_bytes,
         shard_count: record.shard_count,
+        encryption: super::encryption::unwrap_key(cluster, record),
         io_timeout_ms: record.io_timeout_ms,
         replica_count: record.replica_count,
         replicas: replicas.collect(),

@@ -14,13 +14,13 @@ use pipevol_protocol::VolumeId;
 use serde::Serialize;
 use serde_json::Value;
 
-use super::command_results;
 use super::images::{self, ImageAction};
 use super::manager::Manager;
 use super::nodes::{self};
 use super::projects::{self, ProjectAction, TokenAction};
 use super::recovery::{self};
 use super::volumes::{self};
+use super::{command_results, encryption};
 
 #[derive(Clone, Debug)]
 pub struct Command {
@@ -73,6 +73,7 @@ pub enum Operation {
         token: String,
         action: TokenAction,
     },
+    RotateKeys,
     RecoverMetadata(RecoverRequest),
 }
 
@@ -155,6 +156,7 @@ pub enum Outcome {
     Recovery(RecoveryPlan),
     Project(pipevol_api::ProjectInfo),
     Token(pipevol_api::TokenInfo),
+    KeyRotation(pipevol_api::KeyRotation),
 }
 
 /// The text of the audit event, such as `volume db: update replica_count=2`. It omits random ids,
@@ -188,6 +190,7 @@ impl fmt::Display for Operation {
                 (format!("project {project}"), serde_json::json!(action))
             }
             Self::Token { token, action } => (format!("token {token}"), serde_json::json!(action)),
+            Self::RotateKeys => ("keys".into(), "rotate".into()),
             Self::RecoverMetadata(request) => {
                 ("metadata".into(), serde_json::json!({ "recover": request }))
             }
@@ -241,6 +244,7 @@ impl Manager {
             | Operation::Schedule { .. }
             | Operation::Project { .. }
             | Operation::Token { .. }
+            | Operation::RotateKeys
             | Operation::RecoverMetadata(_) => (None, None),
         };
         let event = Event {
@@ -303,6 +307,9 @@ impl Manager {
             Operation::Token { token, action } => {
                 projects::get_token_outcome(&self.cluster, token, action)
             }
+            Operation::RotateKeys => {
+                encryption::describe_rotation(&self.cluster).map(Outcome::KeyRotation)
+            }
             Operation::RecoverMetadata(_) => {
                 recovery::get_recovery_plan(&self.cluster, now, None).map(Outcome::Recovery)
             }
@@ -360,6 +367,7 @@ impl Manager {
             Operation::Token { token, action } => {
                 projects::execute_token_action(&mut self.cluster, now, token, action)
             }
+            Operation::RotateKeys => encryption::rotate_keys(&mut self.cluster),
             Operation::RecoverMetadata(request) => {
                 recovery::recover_metadata(&mut self.cluster, now, request)
             }

@@ -187,6 +187,7 @@ pub fn describe_volume(cluster: &Cluster, volume: &Volume) -> VolumeInfo {
     let statuses = volume.get_status().into_iter().flat_map(|status| &status.replicas);
     VolumeInfo {
         name: record.name.clone(),
+        is_encrypted: record.wrapped_key.is_some(),
         size_bytes: record.size_bytes,
         state,
         reason: (state != VolumeState::Healthy)

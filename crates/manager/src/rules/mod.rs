@@ -26,6 +26,7 @@ mod cluster;
 mod command_results;
 mod commands;
 mod descriptions;
+mod encryption;
 mod event_log;
 mod feature_gate;
 mod growth;

@@ -238,6 +238,9 @@ pub(super) struct VolumeRecord {
     pub is_restoring: bool,
     pub size_bytes: u64,
     pub shard_count: u16,
+    /// Present if the volume is encrypted. Its clones have the same key.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub wrapped_key: Option<pipevol_api::WrappedKey>,
     pub replica_count: u8,
     #[serde(default = "get_default_min_replica_count")]
     pub min_replica_count: u8,

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use pipevol_api::{ManagerPolicy, RecordKey};
+use pipevol_api::{ManagerPolicy, MasterKeys, RecordKey};
 use pipevol_protocol::ClusterId;
 
 /// The period of the checks that depend only on time.
@@ -19,6 +19,7 @@ pub struct ManagerOptions {
     /// The wall clock at creation. It is used for timestamps and the age of tombstones.
     pub unix_time_ms: u64,
     pub record_key: RecordKey,
+    pub master_keys: MasterKeys,
     /// The previous leader had [checked](super::Manager::are_records_checked) the records, and the store cannot
     /// have been replaced since.
     pub are_records_checked: bool,

@@ -84,17 +84,17 @@ fn add_project_routes(router: &mut DocumentedRouter) {
     router.add_command::<_, ProjectInfo>(
         "createProject",
         "POST /v1/projects",
-        |_, CreateProjectRequest { name, quota }| Operation::Project {
+        |_, CreateProjectRequest { name, quota, encrypt }| Operation::Project {
             project: name,
-            action: ProjectAction::Create(quota),
+            action: ProjectAction::Create(ProjectSettings { quota, encrypt: Some(encrypt) }),
         },
     );
     router.add_command::<_, ProjectInfo>(
         "updateProject",
         "PATCH /v1/projects/{project}",
-        |names, quota| Operation::Project {
+        |names, settings| Operation::Project {
             project: names.project,
-            action: ProjectAction::Update(quota),
+            action: ProjectAction::Update(settings),
         },
     );
     router.add_command::<NoInput, ()>(
@@ -102,6 +102,9 @@ fn add_project_routes(router: &mut DocumentedRouter) {
         "DELETE /v1/projects/{project}",
         |names, _| Operation::Project { project: names.project, action: ProjectAction::Delete },
     );
+    router.add_command::<NoInput, KeyRotation>("rotateKeys", "POST /v1/keys/rotate", |_, _| {
+        Operation::RotateKeys
+    });
     router.add_list("listTokens", "GET /v1/tokens", |read| {
         Ok(read.rules.list_tokens(&read.get_query()?))
     });

@@ -154,6 +154,7 @@ impl Scope {
             | Operation::Disk { .. }
             | Operation::Project { .. }
             | Operation::Token { .. }
+            | Operation::RotateKeys
             | Operation::RecoverMetadata(_) => Ok(()),
         }
     }

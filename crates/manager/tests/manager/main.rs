@@ -8,6 +8,7 @@ mod daemon;
 mod deletion_orders;
 mod disk_origins;
 mod disks;
+mod encryption;
 mod enforcement;
 mod etcd_cluster;
 mod export_upgrades;

@@ -9,7 +9,9 @@ use std::{fs, io};
 use pipevol_api::{Assignments, VolumeAssignment};
 use pipevol_files::{encode_checked_json, load_checked_json, replace_private_file, sync_directory};
 use pipevol_io::ignore_not_found;
-use pipevol_protocol::{ClusterId, Epoch, Membership, RecordCopy, VolumeId, VolumeSpec};
+use pipevol_protocol::{
+    ClusterId, Encryption, Epoch, Membership, RecordCopy, VolumeId, VolumeSpec,
+};
 use pipevol_supervision::{AssignmentTracker, VolumeMarkers};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Duration, Instant, sleep_until};
@@ -165,12 +167,14 @@ fn read_contents(path: &Path, cluster_id: ClusterId) -> io::Result<CacheContents
 }
 
 /// A takeover needs a manager anyway, and without this state a commit does not rewrite the file.
+/// The key of an encrypted volume comes from that manager too.
 pub fn strip_replication_state(volume: &VolumeAssignment) -> VolumeAssignment {
     VolumeAssignment {
         spec: VolumeSpec {
             replicas: Vec::new(),
             intent: None,
             group_step: None,
+            encryption: volume.spec.encryption.map(|_| Encryption::Locked),
             salvage_count: 0,
             salvage_candidates: Vec::new(),
             salvaged_export: None,

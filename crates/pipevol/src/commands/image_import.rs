@@ -36,6 +36,9 @@ pub struct Arguments {
     /// Number of shards of the volumes that are created from it [default: as for `volume create`]
     #[arg(long, value_name = "N")]
     shards: Option<u16>,
+    /// Encrypt the image, and so the volumes that are created from it [default: as its project]
+    #[arg(long)]
+    encrypt: bool,
     /// Controller node that receives the data; it must run on this host, unless --listen is given
     #[arg(long)]
     node: Option<String>,
@@ -61,6 +64,7 @@ pub async fn run(
         size_bytes: file.size_bytes,
         replica_count: Some(arguments.replicas),
         shard_count: arguments.shards,
+        encrypt: arguments.encrypt,
         ..CreateVolumeRequest::default()
     };
     client.create_volume(&request).await?;

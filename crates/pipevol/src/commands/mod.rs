@@ -14,6 +14,7 @@ mod fault;
 mod image;
 mod image_file;
 mod image_import;
+mod key;
 mod local_cluster;
 mod mapping;
 mod metadata;
@@ -88,6 +89,8 @@ enum Command {
     #[command(subcommand)]
     Token(token::Command),
     #[command(subcommand)]
+    Key(key::Command),
+    #[command(subcommand)]
     Node(node::Command),
     #[command(subcommand)]
     Disk(disk::Command),
@@ -135,6 +138,7 @@ pub fn run(Arguments { command, context }: Arguments) -> Result<()> {
         Command::Backup(command) => context.run_with_client(backup::run, command),
         Command::Schedule(command) => context.run_with_client(schedule::run, command),
         Command::Project(command) => context.run_with_client(project::run, command),
+        Command::Key(command) => context.run_with_client(key::run, command),
         Command::Token(command) => context.run_with_client(token::run, command),
         Command::Node(node::Command::Join(arguments)) => setup::run_join(*arguments, &context),
         Command::Node(node::Command::Admin(command)) => context.run_with_client(node::run, command),

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use pipevol::units::{format_size, parse_size};
-use pipevol_api::{Client, CreateProjectRequest, ProjectInfo, Quota};
+use pipevol_api::{Client, CreateProjectRequest, ProjectInfo, ProjectSettings, Quota};
 
 use super::Context;
 use crate::terminal::Table;
@@ -21,16 +21,16 @@ pub enum Command {
     Create {
         name: String,
         #[command(flatten)]
-        quota: QuotaArguments,
+        settings: SettingArguments,
     },
-    /// Change a project's quota; a project above it keeps what it has
+    /// Change a project's settings; its volumes stay as they are
     #[command(
         after_help = "Example:\n  pipevol project set acme --max-size 4T --max-volumes unlimited"
     )]
     Set {
         name: String,
         #[command(flatten)]
-        quota: QuotaArguments,
+        settings: SettingArguments,
     },
     /// List the projects, with their usage and quotas
     #[command(after_help = "Example:\n  pipevol project list")]
@@ -46,7 +46,7 @@ pub enum Command {
 }
 
 #[derive(clap::Args)]
-pub struct QuotaArguments {
+pub struct SettingArguments {
     /// Limit on the sum of the sizes of its volumes and images, or "unlimited"
     #[arg(long, value_name = "SIZE", value_parser = parse_size_limit)]
     max_size: Option<u64>,
@@ -56,6 +56,9 @@ pub struct QuotaArguments {
     /// Limit on the snapshots of all its volumes, or "unlimited"
     #[arg(long, value_name = "N", value_parser = parse_count_limit)]
     max_snapshots: Option<u64>,
+    /// Encrypt every new volume of the project
+    #[arg(long, value_name = "BOOL", num_args = 0..=1, require_equals = true, default_missing_value = "true")]
+    encrypt: Option<bool>,
 }
 
 fn parse_size_limit(text: &str) -> Result<u64> {
@@ -66,21 +69,29 @@ fn parse_count_limit(text: &str) -> Result<u64> {
     Ok(if text == UNLIMITED { Quota::UNLIMITED } else { text.parse()? })
 }
 
-impl From<QuotaArguments> for Quota {
-    fn from(QuotaArguments { max_size, max_volumes, max_snapshots }: QuotaArguments) -> Self {
-        Self { max_size_bytes: max_size, max_volumes, max_snapshots }
+impl From<SettingArguments> for ProjectSettings {
+    fn from(
+        SettingArguments { max_size, max_volumes, max_snapshots, encrypt }: SettingArguments,
+    ) -> Self {
+        Self { quota: Quota { max_size_bytes: max_size, max_volumes, max_snapshots }, encrypt }
     }
 }
 
 pub async fn run(command: Command, client: &Client, context: &Context) -> Result<()> {
     match command {
-        Command::Create { name, quota } => {
-            let project =
-                client.create_project(&CreateProjectRequest { name, quota: quota.into() }).await?;
+        Command::Create { name, settings } => {
+            let ProjectSettings { quota, encrypt } = settings.into();
+            let project = client
+                .create_project(&CreateProjectRequest {
+                    name,
+                    quota,
+                    encrypt: encrypt == Some(true),
+                })
+                .await?;
             context.print_change(&project, &format!("Created project {}", project.name))
         }
-        Command::Set { name, quota } => context.print_change(
-            &client.update_project(&name, &quota.into()).await?,
+        Command::Set { name, settings } => context.print_change(
+            &client.update_project(&name, &settings.into()).await?,
             &format!("Updated project {name}"),
         ),
         Command::List => {
@@ -98,13 +109,14 @@ fn print_projects(projects: &[ProjectInfo]) {
         Some(limit) => format!("{} of {}", format_value(used), format_value(limit)),
         None => format_value(used),
     };
-    let mut table = Table::new(&["NAME", "SIZE", "VOLUMES", "SNAPSHOTS"]);
-    for ProjectInfo { name, quota, usage } in projects {
+    let mut table = Table::new(&["NAME", "SIZE", "VOLUMES", "SNAPSHOTS", "ENCRYPT"]);
+    for ProjectInfo { name, quota, encrypt, usage } in projects {
         table.add_row([
             name.clone(),
             format_usage(usage.size_bytes, quota.max_size_bytes, format_size),
             format_usage(usage.volume_count, quota.max_volumes, |count| count.to_string()),
             format_usage(usage.snapshot_count, quota.max_snapshots, |count| count.to_string()),
+            if *encrypt { "yes" } else { "no" }.into(),
         ]);
     }
     table.print();

@@ -189,6 +189,9 @@ pub struct CreateArguments {
     #[arg(long, value_name = "KIND")]
     #[arg(value_parser = build_variant_parser::<FailureDomain>(&["rack", "host"]))]
     failure_domain: Option<FailureDomain>,
+    /// Store only encrypted blocks; this cannot be changed later [default: as its project or image]
+    #[arg(long)]
+    encrypt: bool,
     /// Label by which schedules select the volume; repeat it for several
     #[arg(long, value_name = "KEY=VALUE", value_parser = parse_label)]
     label: Vec<(String, String)>,
@@ -351,6 +354,7 @@ async fn create_volume(
         shard_count: arguments.shards,
         io_timeout_ms: arguments.io_timeout,
         failure_domain: arguments.failure_domain,
+        encrypt: arguments.encrypt,
         labels: arguments.label.into_iter().collect(),
     };
     let volume = show_progress(format!("Creating {name}"), client.create_volume(&request)).await?;

@@ -51,6 +51,7 @@ pub fn print_volume(volume: &VolumeInfo) {
         ("Evictions", volume.eviction_count.to_string()),
         ("Snapshots", volume.snapshot_count.to_string()),
         ("Image", volume.image.clone().unwrap_or_else(|| "none".into())),
+        ("Encrypted", if volume.is_encrypted { "yes" } else { "no" }.into()),
         ("Shards", volume.shard_count.to_string()),
         ("I/O timeout", format!("{:?}", Duration::from_millis(volume.io_timeout_ms))),
         ("Limits", format_limits(&volume.limits)),

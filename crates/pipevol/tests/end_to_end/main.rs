@@ -20,6 +20,7 @@ mod diffs;
 mod disk_ownership;
 mod disks;
 mod documented_proxy;
+mod encryption;
 mod export_names;
 mod fairness;
 mod fleet;

@@ -21,7 +21,7 @@ const CLUSTER_OPERATIONS: &str = "getStatus getOverview createBackup createJoinT
     updateProject deleteProject listTokens createToken revokeToken salvageVolume acceptLoss listBaseVolumes listNodes
     checkStop getNode listNodeAttachments createPluginCredential getDrainProgress cordonNode uncordonNode drainNode
     startMaintenance restartNode evacuateNode removeNode confirmHost deleteOrphans setFaults addDisk getDiskDrainProgress
-    drainDisk removeDisk addBackupTarget removeBackupTarget";
+    drainDisk removeDisk addBackupTarget removeBackupTarget rotateKeys";
 
 struct Tenant<'a> {
     cluster: &'a TestCluster,

@@ -50,6 +50,7 @@ impl ShardController {
             Command::SetMembers { members, learner } => self.set_members(now, &members, learner),
             Command::Configure(policy) => {
                 self.repeat_guard.configure(policy.write_generation, policy.is_migrating);
+                self.cipher.configure(policy.encryption);
                 self.replicas.outbox.policy = policy;
                 // Their exports are checked again.
                 self.requeue_merges(0..BLOCK_LIMIT);

@@ -9,6 +9,7 @@ mod broadcast;
 mod bulk_window;
 mod change_queue;
 mod chunk;
+mod cipher;
 mod commands;
 mod comparison;
 mod confirmation;
@@ -54,6 +55,7 @@ use slotmap::KeyData;
 
 use self::background_clients::BackgroundClients;
 use self::change_queue::ChangeQueue;
+use self::cipher::ShardCipher;
 use self::durability::Durability;
 use self::failure_detector::CheckTimer;
 use self::flush_predictor::FlushPredictor;
@@ -140,6 +142,7 @@ pub struct ShardController {
     queued_changes: ChangeQueue,
     write_fence: WriteFence,
     repeat_guard: RepeatGuard,
+    cipher: ShardCipher,
     merges: BTreeMap<BlockIndex, PendingMerge>,
     /// The changes in `merges`, each of which becomes a mutation of one block.
     merging_change_count: usize,
@@ -194,6 +197,7 @@ impl ShardController {
             queued_changes: ChangeQueue::new(limits.frame_block_count),
             write_fence: WriteFence::default(),
             repeat_guard: RepeatGuard::default(),
+            cipher: ShardCipher::new(key.shard),
             merges: BTreeMap::new(),
             merging_change_count: 0,
             log: MutationLog::default(),
@@ -460,7 +464,9 @@ impl ShardController {
     fn finish_reads(&mut self, now: Instant, confirmed: Round) {
         for _ in 0..self.reads.answered_count() {
             match self.reads.poll_answered(self.log.committed_sequence(), confirmed) {
-                Some(FinishedRead { reader: Reader::Client(requester, _), result, .. }) => {
+                Some(FinishedRead { reader: Reader::Client(requester, _), range, result }) => {
+                    let result =
+                        result.and_then(|output| self.cipher.decrypt_output(range.start, output));
                     self.replicas.outbox.send_reply(requester, result);
                 }
                 Some(FinishedRead { reader: Reader::Merge, range, result }) => {

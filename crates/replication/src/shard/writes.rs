@@ -88,6 +88,10 @@ impl ShardController {
                 self.replicas.outbox.send_reply(queued.requester, Err(OperationError::Revoked));
                 continue;
             }
+            if self.cipher.is_locked() {
+                self.replicas.outbox.send_reply(queued.requester, Err(OperationError::MissingKey));
+                continue;
+            }
             if queued.requester.export != self.replicas.outbox.policy.writer_export {
                 return self.queued_changes.push_front(queued);
             }
@@ -144,6 +148,7 @@ impl ShardController {
             Verdict::Admitted(queued) => match queued.change {
                 Change::Whole(mutation) => {
                     let (requester, is_durable) = (Some(queued.requester), queued.is_durable);
+                    let mutation = self.cipher.encrypt_mutation(mutation);
                     let block_count = count_data_blocks(&mutation);
                     let sequence =
                         self.sequence_mutation(LogEntry { mutation, requester, is_durable });
@@ -156,9 +161,10 @@ impl ShardController {
                 self.replicas.outbox.send_reply(requester, Ok(output));
             }
             Verdict::Superseded(requester, remainder) => {
-                remainder
-                    .into_iter()
-                    .for_each(|mutation| _ = self.sequence_mutation(mutation.into()));
+                for mutation in remainder {
+                    let mutation = self.cipher.encrypt_mutation(mutation);
+                    self.sequence_mutation(mutation.into());
+                }
                 self.replicas.outbox.send_reply(requester, Err(OperationError::Revoked));
             }
         }
@@ -234,7 +240,7 @@ impl ShardController {
                 return merge.changes.push(queued);
             }
         };
-        self.apply_partial_changes(contents, [queued]);
+        self.apply_partial_changes(block, contents, [queued]);
     }
 
     /// `contents` are current: a mutation of `block` would have cancelled their read.
@@ -247,6 +253,7 @@ impl ShardController {
         let changes = self.merges.remove(&block).map_or_else(Vec::new, |merge| merge.changes);
         self.merging_change_count -= changes.len();
         self.apply_partial_changes(
+            block,
             contents,
             changes.into_iter().filter(|queued| now < queued.requester.deadline),
         );
@@ -254,11 +261,13 @@ impl ShardController {
 
     fn apply_partial_changes(
         &mut self,
-        mut contents: Result<Bytes, OperationError>,
+        block: BlockIndex,
+        stored: Result<Bytes, OperationError>,
         changes: impl IntoIterator<Item = QueuedChange>,
     ) {
+        let mut contents = stored.and_then(|stored| self.cipher.decrypt_blocks(block, stored));
         for QueuedChange { requester, change, is_durable, .. } in changes {
-            let Change::Partial { block, offset, bytes, is_trim_edge } = change else { continue };
+            let Change::Partial { offset, bytes, is_trim_edge, .. } = change else { continue };
             match &mut contents {
                 Ok(contents) => {
                     let mut merged = BytesMut::from(&contents[..]);
@@ -273,6 +282,7 @@ impl ShardController {
                             data: BlockData::new(contents.clone()),
                         }
                     };
+                    let mutation = self.cipher.encrypt_mutation(mutation);
                     self.sequence_mutation(LogEntry {
                         mutation,
                         requester: Some(requester),

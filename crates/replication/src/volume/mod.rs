@@ -124,7 +124,11 @@ impl VolumeController {
         let mut controller = Self {
             context: VolumeContext::new(spec, committer, host),
             phase: Phase::TakingOver(Takeover::new(now, None).into()),
-            policy: ClientPolicy::default(),
+            // As in a new shard.
+            policy: ClientPolicy {
+                encryption: Some(pipevol_protocol::Encryption::Locked),
+                ..Default::default()
+            },
             record_copy: Arc::default(),
             erasable_replicas: Vec::new(),
             removable_replicas: Vec::new(),
@@ -410,6 +414,7 @@ impl VolumeController {
             is_migrating: spec.is_migrating,
             min_member_count: spec.min_replica_count.into(),
             copies: spec.get_copy_counter(),
+            encryption: spec.encryption,
             accepted_slow_replicas: (spec.replicas.iter())
                 .filter_map(|replica| replica.accepts_slowness.then_some(replica.disk))
                 .collect(),

@@ -104,11 +104,28 @@ enum Inspection {
     Departure { replica: (VolumeId, DiskId), started_at: Time, is_current: bool },
 }
 
+fn decrypt_write(
+    key: &pipevol_protocol::DataKey,
+    shard: pipevol_protocol::ShardKey,
+    mutation: &Mutation,
+) -> Option<Mutation> {
+    use pipevol_replication::{Direction, XtsContext};
+    let &Mutation::Write { first_block, ref data } = mutation else { return None };
+    let bytes = XtsContext::new(key, Direction::Decrypt).transform_blocks(
+        shard.shard,
+        first_block,
+        &data.bytes,
+    );
+    Some(Mutation::Write { first_block, data: pipevol_protocol::BlockData::new(bytes) })
+}
+
 pub(crate) struct Checkers {
     pub now: Time,
     pub are_errors_forbidden: bool,
     /// When the last temporary fault ends. A script, which does not announce that, leaves it at the maximum.
     pub faults_end_at: Time,
+    /// With it, the acknowledgement checker recognizes the clients' writes on the links.
+    pub data_key: Option<pipevol_protocol::DataKey>,
     pub observations: Observations,
     pub losses: LossModel,
     pub history: HistoryChecker,
@@ -133,6 +150,7 @@ impl Checkers {
         Self {
             now: Time::ZERO,
             are_errors_forbidden: false,
+            data_key: None,
             faults_end_at: Time::MAX,
             links: LinkChecker::default(),
             metadata: MetadataChecker::default(),
@@ -246,7 +264,12 @@ impl Checkers {
         request: &pipevol_protocol::Request,
     ) -> CheckResult {
         for (position, mutation) in self.observations.record_mutations(link, request) {
-            self.acknowledgement.record_mutation(link.key, position, mutation);
+            let decrypted = self.data_key.and_then(|key| decrypt_write(&key, link.key, mutation));
+            self.acknowledgement.record_mutation(
+                link.key,
+                position,
+                decrypted.as_ref().unwrap_or(mutation),
+            );
             if let Mutation::ChangeCatalog(CatalogChange::DeleteSnapshot(snapshot)) = mutation {
                 self.deletion_times.entry((link.key.volume, *snapshot)).or_insert(self.now);
             }

@@ -41,6 +41,7 @@ impl Agent {
         Self {
             route: Route::new(incarnation, from, Endpoint::MANAGER),
             registration: Registration {
+                master_key_ids: Vec::new(),
                 is_returning: false,
                 cluster_id: ClusterId::default(),
                 incarnation,

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use pipevol_api::{AssignmentsVersion, ManagerPolicy, RecordKey};
+use pipevol_api::{AssignmentsVersion, ManagerPolicy, MasterKeys, RecordKey, Secret};
 use pipevol_manager::rules::{Manager, ManagerOptions, Records, WriteBatch};
 use pipevol_protocol::{ClusterId, CommitOutcome, CommitRequest, Membership, VolumeId};
 use rand::Rng;
@@ -38,6 +38,11 @@ pub(super) struct ManagerProcess {
     held_outputs: VecDeque<(u64, Output)>,
 }
 
+/// The seed is constant, so that the checkers can derive each volume's key.
+pub fn create_master_keys() -> MasterKeys {
+    MasterKeys::new(&[Secret::new("simulator")], [0; 32])
+}
+
 impl ManagerNode {
     pub fn start_process(&mut self, context: &mut Context) {
         context.checkers.metadata.forget_reports();
@@ -47,6 +52,7 @@ impl ManagerNode {
             term: context.environment.allocate_id(),
             policy: self.policy.clone(),
             record_key: RecordKey::new(b"simulator"),
+            master_keys: create_master_keys(),
             are_records_checked: false,
             unix_time_ms: START_UNIX_TIME_MS + context.environment.now.as_millis() as u64,
         };

@@ -42,6 +42,7 @@ pub use self::disk::{DiskFaults, DiskImage};
 pub use self::faults::{CommitFaults, Damage};
 pub use self::link_end::ChannelConfig;
 use self::manager_node::ManagerNode;
+pub(crate) use self::manager_node::create_master_keys;
 use self::replica_node::ReplicaNode;
 use crate::checkers::identity::{Comparison, check_members};
 use crate::checkers::{CheckResult, Checkers, InspectedHost, Inspector, Invocation};

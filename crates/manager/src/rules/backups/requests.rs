@@ -104,6 +104,7 @@ impl Backups {
         recovery::require_recovered(cluster, now, record.id, false)?;
         let snapshot = record.find_ready_snapshot(&request.snapshot)?;
         volumes::require_available(cluster, now, volume)?;
+        crate::rules::encryption::require_key(cluster, record)?;
         if self.iter_running_jobs().filter(|job| job.volume_id == record.id).count()
             >= MAX_JOBS_PER_VOLUME
         {
@@ -119,6 +120,7 @@ impl Backups {
             identity: record.get_snapshot_identity(snapshot),
             size_bytes: record.get_snapshot_size(snapshot),
             created_at_ms: snapshot.created_at_ms,
+            is_encrypted: record.wrapped_key.is_some(),
             schedule: match origin {
                 BackupOrigin::Request(_) => None,
                 BackupOrigin::Schedule(name) => Some((*name).into()),
@@ -143,7 +145,9 @@ impl Backups {
     ) -> Result<JobInfo, ApiError> {
         let (volume, snapshot) = (source.volume.clone(), source.snapshot.clone());
         let request = CreateBackupRequest { volume, snapshot, full: true };
-        self.get_target_spec(cluster, target)?;
+        if self.get_target_spec(cluster, target)?.key.is_none() && source.is_encrypted {
+            return Err(ErrorCode::FailedPrecondition.with_message(format!("volume {} is encrypted, but backup target {target} is not; use a target that has a --key-file", source.volume)));
+        }
         if self.plan_backup(cluster, now, origin, &request)?.source != *source {
             return Err(ErrorCode::FailedPrecondition
                 .with_message("the snapshot was replaced meanwhile; try again"));
@@ -189,6 +193,7 @@ impl Backups {
             size_bytes,
             replica_count,
             failure_domain,
+            encrypt: backup.source.is_encrypted,
             ..Default::default()
         };
         cluster.write_queue.start_group();

@@ -296,6 +296,7 @@ impl Nodes {
             serial,
             replacement_serial: None,
             registration: Registration {
+                master_key_ids: Vec::new(),
                 cluster_id: term.get_options().cluster_id,
                 incarnation: 0,
                 host: name.into(),

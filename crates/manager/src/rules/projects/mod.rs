@@ -6,8 +6,8 @@ mod tokens;
 use std::collections::BTreeMap;
 
 use pipevol_api::{
-    ApiError, DEFAULT_PROJECT, ErrorCode, Page, PageQuery, ProjectInfo, Quota, TokenInfo,
-    format_full_name, validate_project_name,
+    ApiError, DEFAULT_PROJECT, ErrorCode, Page, PageQuery, ProjectInfo, ProjectSettings, Quota,
+    TokenInfo, format_full_name, get_project, validate_project_name,
 };
 use pipevol_protocol::FeatureLevel;
 use serde::{Deserialize, Serialize};
@@ -24,10 +24,12 @@ use super::schedules::Schedules;
 
 const MAX_PROJECT_COUNT: usize = 10_000;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ProjectRecord {
     name: String,
     quota: Quota,
+    #[serde(default)]
+    encrypt: bool,
 }
 
 impl StoredRecord for ProjectRecord {
@@ -39,8 +41,8 @@ impl StoredRecord for ProjectRecord {
 #[derive(Clone, Debug, Serialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum ProjectAction {
-    Create(Quota),
-    Update(Quota),
+    Create(ProjectSettings),
+    Update(ProjectSettings),
     Delete,
 }
 
@@ -52,7 +54,7 @@ pub struct Projects {
 
 impl Default for Projects {
     fn default() -> Self {
-        let record = ProjectRecord { name: DEFAULT_PROJECT.into(), quota: Quota::default() };
+        let record = ProjectRecord { name: DEFAULT_PROJECT.into(), ..Default::default() };
         Self { records: [(record.name.clone(), record)].into(), tokens: BTreeMap::new() }
     }
 }
@@ -70,6 +72,10 @@ impl Projects {
         })
     }
 
+    pub fn requires_encryption(&self, full_name: &str) -> bool {
+        self.records.get(get_project(full_name)).is_some_and(|record| record.encrypt)
+    }
+
     pub fn require_project(&self, name: &str) -> Result<(), ApiError> {
         self.find_project(name).map(drop)
     }
@@ -81,11 +87,15 @@ pub fn execute_project_action(
     name: &str,
     action: &ProjectAction,
 ) -> Result<(), ApiError> {
-    let (quota, change) = match action {
-        ProjectAction::Create(change) => {
-            (validate_new_project(&cluster.projects, name).map(|()| Quota::default())?, change)
-        }
-        ProjectAction::Update(change) => (cluster.projects.find_project(name)?.quota, change),
+    let (
+        ProjectRecord { quota, encrypt, .. },
+        ProjectSettings { quota: change, encrypt: encrypt_change },
+    ) = match action {
+        ProjectAction::Create(change) => (
+            validate_new_project(&cluster.projects, name).map(|()| ProjectRecord::default())?,
+            change,
+        ),
+        ProjectAction::Update(change) => (cluster.projects.find_project(name)?.clone(), change),
         ProjectAction::Delete => return delete_project(cluster, schedules, name),
     };
     require_feature_level(cluster, FeatureLevel::V6, "create or change a project")?;
@@ -96,7 +106,8 @@ pub fn execute_project_action(
         max_volumes: merge(change.max_volumes, quota.max_volumes),
         max_snapshots: merge(change.max_snapshots, quota.max_snapshots),
     };
-    let record = ProjectRecord { name: name.into(), quota };
+    let record =
+        ProjectRecord { name: name.into(), quota, encrypt: encrypt_change.unwrap_or(encrypt) };
     cluster.write_queue.put_record(&record);
     cluster.projects.load_project(record);
     Ok(())
@@ -152,9 +163,14 @@ fn delete_project(
 
 fn describe_project(
     cluster: &Cluster,
-    ProjectRecord { name, quota }: &ProjectRecord,
+    ProjectRecord { name, quota, encrypt }: &ProjectRecord,
 ) -> ProjectInfo {
-    ProjectInfo { name: name.clone(), quota: *quota, usage: quotas::measure_usage(cluster, name) }
+    ProjectInfo {
+        name: name.clone(),
+        quota: *quota,
+        encrypt: *encrypt,
+        usage: quotas::measure_usage(cluster, name),
+    }
 }
 
 impl Manager {

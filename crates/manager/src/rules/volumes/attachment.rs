@@ -106,6 +106,7 @@ pub(super) fn attach_view(
     view: View,
     request: &AttachRequest,
 ) -> Result<(), ApiError> {
+    crate::rules::encryption::require_key(cluster, &cluster.volumes[&id].record)?;
     if request.migrate {
         return match view {
             View::Head => start_migration(cluster, id, request),

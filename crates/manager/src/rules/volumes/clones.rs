@@ -17,7 +17,7 @@ use super::{add_volume, notify_controller, reconfigure_volume, update_volume};
 use crate::rules::cluster::Cluster;
 use crate::rules::images::{self, BaseContents};
 use crate::rules::records::VolumeRecord;
-use crate::rules::{placement, recovery};
+use crate::rules::{encryption, placement, recovery};
 
 /// Clones a snapshot with the settings of its volume.
 pub(super) fn start_clone(
@@ -32,6 +32,7 @@ pub(super) fn start_clone(
     let size_bytes = source.get_snapshot_size(source.find_ready_snapshot(snapshot_name)?);
     validate_new_volume(cluster, now, id, name)?;
     require_volume_quota(cluster, name, size_bytes)?;
+    encryption::validate_clone(cluster, source, name, false)?;
     require_available(cluster, now, &cluster.volumes[&source_id])?;
     let record = VolumeRecord {
         name: name.into(),
@@ -91,6 +92,7 @@ pub fn build_requested_clone(
     let request =
         CreateVolumeRequest { size_bytes: request.size_bytes.max(size_bytes), ..request.clone() };
     let record = build_volume_record(cluster, now, id, &request)?;
+    encryption::validate_clone(cluster, source, &request.name, request.encrypt)?;
     let record = VolumeRecord { shard_count, ..record };
     // Repair adds the copies that the disks of the source do not provide.
     let mut peers = Vec::new();
@@ -222,8 +224,9 @@ fn queue_clone(
     require_intent_capacity(cluster, now, source_id, 1)?;
     let source = &cluster.volumes[&source_id].record;
     cluster.placement.require_clone_capacity(&cluster.disks, &cluster.volumes, source, &record)?;
+    let wrapped_key = source.wrapped_key.clone();
     queue_intent(cluster, now, source_id, action)?;
-    add_volume(cluster, now, VolumeRecord { clone_source: Some(source_id), ..record });
+    add_volume(cluster, now, VolumeRecord { clone_source: Some(source_id), wrapped_key, ..record });
     Ok(())
 }
 

@@ -5,7 +5,8 @@ use std::time::Instant;
 
 use pipevol_api::{
     ApiError, CreateVolumeRequest, DEFAULT_IO_TIMEOUT_MS, DEFAULT_REPLICA_COUNT, ErrorCode, Labels,
-    ProjectUsage, UpdateVolumeRequest, get_project, validate_full_name, validate_labels,
+    ProjectUsage, UpdateVolumeRequest, WrappedKey, get_project, validate_full_name,
+    validate_labels,
 };
 use pipevol_protocol::{
     BLOCK_SIZE, DiskId, FeatureLevel, MAX_REPLICA_COUNT, MAX_SHARD_COUNT, MAX_VOLUME_BYTES,
@@ -28,7 +29,9 @@ use crate::rules::feature_gate::require_feature_level;
 use crate::rules::records::{CreationOrder, DeletionCause, ReplicaRecord, VolumeRecord};
 use crate::rules::term::Term;
 use crate::rules::write_queue::WriteQueue;
-use crate::rules::{descriptions, images, placement, projects, recovery, repair, tombstones};
+use crate::rules::{
+    descriptions, encryption, images, placement, projects, recovery, repair, tombstones,
+};
 
 /// Each further shard adds messages to a batch and syncs to a flush. See `journal/slow-writes.md`.
 const DEFAULT_SHARD_COUNT: u16 = 1;
@@ -54,6 +57,7 @@ pub fn create_volume(
         (None, None) => {}
     }
     let mut record = build_volume_record(cluster, now, id, request)?;
+    record.wrapped_key = encryption::create_key(cluster, id, &request.name, request.encrypt)?;
     let disks = placement::choose_disks(cluster, &record, &[], record.replica_count)?;
     record.replicas = disks.iter().copied().map(ReplicaRecord::new).collect();
     record.membership = Membership::for_new_volume(disks);
@@ -61,7 +65,7 @@ pub fn create_volume(
     Ok(())
 }
 
-/// The settings of a new volume, without its shard count and its replicas.
+/// The settings of a new volume, without its shard count, its key and its replicas.
 pub fn build_volume_record(
     cluster: &Cluster,
     now: Instant,
@@ -137,6 +141,12 @@ pub fn publish_volume(
     cluster.volumes.volume_ids.remove(&temporary_name);
     cluster.volumes.volume_ids.insert(name.into(), id);
     Ok(())
+}
+
+/// The stores get the new record too, so that a recovery needs no earlier master key.
+pub fn replace_wrapped_key(cluster: &mut Cluster, id: VolumeId, wrapped: WrappedKey) {
+    super::update_volume(cluster, id, |record| record.wrapped_key = Some(wrapped));
+    notify_controller(cluster, id);
 }
 
 pub fn validate_new_volume(

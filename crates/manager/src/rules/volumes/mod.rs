@@ -40,8 +40,8 @@ pub use self::clones::{
 };
 pub use self::commands::{
     create_restoring_volume, create_volume, execute_volume_action, get_creation_order,
-    get_creation_outcome, get_volume_outcome, publish_volume, require_volume_quota,
-    validate_new_volume,
+    get_creation_outcome, get_volume_outcome, publish_volume, replace_wrapped_key,
+    require_volume_quota, validate_new_volume,
 };
 pub use self::commits::handle_commit;
 pub use self::controller_placement::relocate_detached_volume;

@@ -7,7 +7,7 @@ use super::outages::advise_on_outage;
 use super::volume::Volume;
 use crate::rules::cluster::Cluster;
 use crate::rules::nodes::{self, Disks};
-use crate::rules::repair;
+use crate::rules::{encryption, repair};
 
 /// Both the controller and the record must say so, because each can be ahead of the other.
 fn is_healthy(cluster: &Cluster, volume: &Volume) -> bool {
@@ -31,6 +31,7 @@ pub fn get_volume_state(cluster: &Cluster, volume: &Volume) -> VolumeState {
         if is_serving { VolumeState::Degraded } else { VolumeState::Unavailable }
     } else if volume.record.has_failed_export()
         || volume.record.export_node.is_some()
+        || encryption::describe_missing_key(cluster, &volume.record).is_some()
         || is_below_min_replicas(&cluster.disks, &cluster.placement, &volume.record)
     {
         VolumeState::Unavailable
@@ -66,6 +67,9 @@ pub fn explain_volume_state(cluster: &Cluster, volume: &Volume) -> String {
     let (name, controller) = (&record.name, &record.controller);
     if cluster.recovery.is_recovering(record.id) {
         return cluster.recovery.explain_state(cluster, record.id).unwrap_or_default();
+    }
+    if let Some(reason) = encryption::describe_missing_key(cluster, record) {
+        return reason;
     }
     if let Some(source) = record.clone_source {
         return format!("it is being cloned from volume {}", cluster.volumes[&source].record.name);

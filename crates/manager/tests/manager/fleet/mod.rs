@@ -91,6 +91,7 @@ impl Fleet {
             policy,
             unix_time_ms: 0,
             record_key: RecordKey::new(b"fleet"),
+            master_keys: MasterKeys::new(&[Secret::new("first")], [0; 32]),
             are_records_checked: false,
         };
         let (now, records) = (Instant::now(), Records::new());

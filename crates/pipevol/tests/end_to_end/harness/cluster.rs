@@ -74,6 +74,10 @@ impl TestCluster {
         self.build_command(arguments).expect_success()
     }
 
+    pub fn get_witness_directory(&self) -> &Path {
+        self.witness_directory.path()
+    }
+
     pub fn get_admin_token(&self) -> String {
         load_config::<ClientConfig>(&self.get_client_config_path()).unwrap().token.expose().into()
     }
