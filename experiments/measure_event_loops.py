@@ -27,7 +27,8 @@ CASE_HELP = """80k (a rate with 500 flushes/s), 15x2000 (volumes and their rate)
 read64, mixed64, commit, fio64, burst (after idle time), tenants (14 light volumes beside a closed loop),
 tenants160k (beside a rate)
 or idle. The suffixes /1 and /2 select a shard count, /v vhost-user-blk, /z zipf addresses, /m four
-connections and /l requests of 256 KiB. A case that ends in `:a=1,b=2` runs only on the last
+connections, /e encryption and /l requests of 256 KiB.
+A case that ends in `:a=1,b=2` runs only on the last
 executable, with those switches."""
 
 
@@ -65,7 +66,8 @@ class Cluster:
         if name not in self.uris:
             shards = "".join(f"--shards {suffix}" for suffix in suffixes if suffix.isdigit())
             frontend = "--frontend vhost-user-blk" if "v" in suffixes else ""
-            self.run_command(f"volume create {name} --size {size_mib}M {shards}")
+            encryption = "--encrypt" if "e" in suffixes else ""
+            self.run_command(f"volume create {name} --size {size_mib}M {shards} {encryption}")
             self.uris[name] = self.run_command(f"volume attach {name} {frontend}")
             flags = f"--size {size_mib}M --warmup 0s --duration 1ms"
             self.run_command(f"bench {self.uris[name]} -y --data-seed 7 {flags}")

@@ -40,12 +40,13 @@ fn load_master_keys(cluster: &TestCluster) -> Vec<Secret> {
 }
 
 fn restart_with_master_keys(cluster: &TestCluster, keys: &[&Secret]) {
-    let path = cluster.get_config_path("manager-1");
-    let mut config: ManagerConfig = load_config(&path).unwrap();
-    config.credentials.master_keys = keys.iter().copied().cloned().collect();
-    save_config(&path, &config).unwrap();
+    let path = cluster.get_directory().join("cluster.toml");
+    let mut definition: toml::Table = load_config(&path).unwrap();
+    let credentials = definition["credentials"].as_table_mut().unwrap();
+    credentials.insert("master_keys".into(), toml::Value::try_from(keys).unwrap());
+    save_config(&path, &definition).unwrap();
     cluster.kill_node("manager-1").unwrap();
-    cluster.start_stopped_nodes();
+    cluster.run_command("up --detach");
 }
 
 /// Writes whole blocks, and parts of a written block and of a hole.
@@ -102,7 +103,7 @@ fn no_file_holds_the_plaintext_or_the_key_of_any_derived_volume() {
         .expect_failure("is not; use a target");
     let id = cluster.run_command("backup create db@s --target sealed");
     cluster.run_command(&format!("backup restore {id} restored --target sealed"));
-    assert_contents(&cluster.run_command("volume attach db@s"));
+    assert_contents(&cluster.run_command("snapshot attach db@s"));
     for name in ["db", "clone", "instance", "restored"] {
         let volume = cluster.attach_volume(name);
         assert!(volume.get_info().is_encrypted, "{name}");
@@ -154,8 +155,8 @@ fn rotated_key_survives_a_loss_of_the_metadata_and_a_wrong_one_gives_only_errors
     cluster.start_stopped_nodes();
     assert_eq!(volume.get_info().state, VolumeState::Unavailable);
     cluster.build_command("volume attach db").expect_failure("lacks its master key");
-    assert_errno(read_block(&volume.uri, LOAD_BYTES), Errno::EIO);
-    assert_errno(try_write_pattern(&volume.uri, 0..MIB, Pattern(1)), Errno::EIO);
+    assert_errno(read_block(&volume.uri, LOAD_BYTES), Errno::IO);
+    assert_errno(try_write_pattern(&volume.uri, 0..MIB, Pattern(1)), Errno::IO);
 
     restart_with_master_keys(&cluster, &[new_key, old_key]);
     volume.wait_for_state(VolumeState::Healthy);
@@ -169,7 +170,7 @@ fn rotated_key_survives_a_loss_of_the_metadata_and_a_wrong_one_gives_only_errors
     restart_with_master_keys(&cluster, &[new_key]);
     cluster.kill_all_nodes().unwrap();
     cluster.wipe_node("manager-1");
-    cluster.start_stopped_nodes();
+    cluster.run_command("up --detach");
     cluster.run_command("metadata recover --yes");
     assert_contents(&cluster.run_command("volume attach db"));
 }
