@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use pipevol_api::{ManagerConfig, MasterKeys, Secret, WrappedKey, load_config, save_config};
+use pipevol_api::{ManagerConfig, MasterKeys, Secret, WrappedKey, load_config};
 use pipevol_bench::BlockClient;
 use pipevol_protocol::{ReplicaState, VolumeState};
 use rustix::io::Errno;
@@ -40,11 +40,7 @@ fn load_master_keys(cluster: &TestCluster) -> Vec<Secret> {
 }
 
 fn restart_with_master_keys(cluster: &TestCluster, keys: &[&Secret]) {
-    let path = cluster.get_directory().join("cluster.toml");
-    let mut definition: toml::Table = load_config(&path).unwrap();
-    let credentials = definition["credentials"].as_table_mut().unwrap();
-    credentials.insert("master_keys".into(), toml::Value::try_from(keys).unwrap());
-    save_config(&path, &definition).unwrap();
+    cluster.set_master_keys(keys);
     cluster.kill_node("manager-1").unwrap();
     cluster.run_command("up --detach");
 }

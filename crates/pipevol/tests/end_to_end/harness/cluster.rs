@@ -7,7 +7,9 @@ use std::process::Command;
 
 use pipevol::block_on;
 use pipevol::cluster::{ClusterOptions, LocalCluster, TemporaryCluster};
-use pipevol_api::{Client, ClientConfig, EventKind, EventQuery, NodeState, load_config};
+use pipevol_api::{
+    Client, ClientConfig, EventKind, EventQuery, NodeState, Secret, load_config, save_config,
+};
 use pipevol_protocol::VolumeEventKind;
 use tempfile::TempDir;
 
@@ -72,6 +74,19 @@ impl TestCluster {
     #[track_caller]
     pub fn run_command(&self, arguments: &str) -> String {
         self.build_command(arguments).expect_success()
+    }
+
+    /// They apply to the managers that a later `up` starts.
+    pub fn set_master_keys(&self, keys: &[&Secret]) {
+        let path = self.get_directory().join(pipevol::cluster::DEFINITION_FILE_NAME);
+        let mut definition: toml::Table = load_config(&path).unwrap();
+        let credentials = definition["credentials"].as_table_mut().unwrap();
+        credentials.remove("master_keys");
+        credentials.extend(
+            (!keys.is_empty())
+                .then(|| ("master_keys".into(), toml::Value::try_from(keys).unwrap())),
+        );
+        save_config(&path, &definition).unwrap();
     }
 
     pub fn get_witness_directory(&self) -> &Path {

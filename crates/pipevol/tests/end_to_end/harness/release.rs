@@ -50,6 +50,8 @@ impl Release {
             LocalCluster::configure(cluster.get_directory(), &self.executable, remove_boot_id_file)
                 .unwrap();
         }
+        // No release has them.
+        cluster.set_master_keys(&[]);
         self.run_command(&cluster, "up --detach --data-dir .");
         cluster
     }
