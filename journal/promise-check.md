@@ -383,6 +383,7 @@ Another model that wrote none of the product's mechanisms [read the last episode
 | Export ids | An id survives restarts, handovers and recoveries, and never serves again after another | `follow_export_ids` |
 | A controller that is cut off | It keeps two copies for half of the I/O timeout, and then continues without an error | `cut_off_controller_briefly`, `cut_off_controller_for_long` |
 | Old releases | Data of every release opens whole, also after a crash | `open_crashed_release_0_1` to `open_stopped_release_0_5` |
+| Encryption | Every promise holds, and no replica has plaintext. A controller waits for its key, and a rotation loses nothing. | `restart_controller_without_its_key`, `interrupt_key_rotation`, and one in four of most others. One run of 102 episodes encrypted wherever it could, and passed. |
 | Merged batches, paired writes, the spool | They delay writes, and change no guarantee | `spool_backlog_of_a_learner`, `pair_writes_of_light_volumes`, `fail_nodes_at_saturation` |
 
 ### Findings

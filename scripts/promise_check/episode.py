@@ -6,7 +6,7 @@ import dataclasses
 import random
 from collections.abc import Callable
 
-from harness import report_progress, select_free_ports
+from harness import report_progress, select_free_ports, wait_until
 
 from .cluster import FaultCluster, Topology
 from .promises import Promise
@@ -25,6 +25,9 @@ COMMON_PROMISES = (
 )
 
 EPISODES = {}
+FEATURE_LEVEL = 6
+# Their episodes find stored blocks by their contents, or import an unencrypted image.
+PLAINTEXT_MODULES = "damage", "images", "staging", "store_metadata"
 
 
 @dataclasses.dataclass
@@ -35,6 +38,9 @@ class Episode:
     needs_mounts: bool
     # How often it runs in each pass over the episodes.
     weight: int
+
+    def may_encrypt(self):
+        return self.function.__module__.rpartition(".")[2] not in PLAINTEXT_MODULES
 
 
 def register_episode(*promises, needs_mounts=False, weight=1):
@@ -58,6 +64,7 @@ class Context(contextlib.ExitStack):
         self.volumes = []
         # How often each mechanism that an episode aims at was entered.
         self.mechanism_counts = collections.Counter()
+        self.encrypts_volumes = False
         self._options = options
         self._output_directory = output_directory
 
@@ -67,7 +74,8 @@ class Context(contextlib.ExitStack):
             "channel_count": self.generator.choice((0, 0, 0, 1, 3)),
         }
         topology = Topology(**defaults | topology_fields)
-        report_progress(str(topology))
+        self.encrypts_volumes &= topology.old_binary is None
+        report_progress(f"{topology}, encrypts_volumes={self.encrypts_volumes}")
         cluster = FaultCluster(self._options, topology, self._output_directory)
         self.cluster = self.enter_context(cluster)
         return cluster
@@ -79,6 +87,10 @@ class Context(contextlib.ExitStack):
         volume = self.add_volume()
         shard_count = shard_count or self.generator.randint(1, 3)
         size = f"{size_mib}M"
+        if self.encrypts_volumes:
+            self.wait_for_feature_level()
+            create_arguments += ("--encrypt",)
+            self.count_mechanism("encrypted volume")
         volume.run_command("create", "--size", size, "--shards", shard_count, *create_arguments)
         arguments = ["--node", node]
         if self.draw_boolean(0.3) if uses_tcp is None else uses_tcp:
@@ -111,6 +123,12 @@ class Context(contextlib.ExitStack):
                 return node not in members and remaining <= members
 
             volume.wait_for_recovery(is_evicted, f"has members {remaining} without {node}")
+
+    def wait_for_feature_level(self):
+        def has_feature_level():
+            return self.cluster.run_json_command("status")["feature_level"] == FEATURE_LEVEL
+
+        wait_until(has_feature_level, f"the cluster has feature level {FEATURE_LEVEL}")
 
     def count_mechanism(self, name, count=1):
         self.mechanism_counts[name] += count

@@ -28,6 +28,7 @@ def run_episode(options, name, seed, output_directory):
     report_progress(f"Unix time is monotonic time + {time.time() - time.monotonic():.6f}")
     with Context(options, seed, output_directory) as context:
         try:
+            context.encrypts_volumes = EPISODES[name].may_encrypt() and seed % 4 == 0
             EPISODES[name].function(context)
             run_final_checks(context)
         except Violation as violation:

@@ -31,6 +31,7 @@ class Promise(enum.Enum):
     SUSPECT_CONTROLLER = "A controller that is cut off waits before it continues with one copy."
     MIXED_VERSIONS = "Every promise holds beside nodes of the previous release, in any upgrade order."
     OLD_RELEASES = "A cluster of any release opens with every acknowledged write, also after a crash."
+    ENCRYPTION = "No replica stores an encrypted volume's plaintext, and a key rotation loses nothing."
     MIN_REPLICAS = "No write is acknowledged with fewer members than `--min-replicas`."
     LOCAL_DAMAGE = "Damage loses no block that has an intact copy, and no intact copy is erased."
     TWO_COPIES = "One bad copy of a superblock, manifest, log, frame header or marker loses nothing."

@@ -30,7 +30,7 @@ def add_target(context: Context, uses_s3: bool) -> None:
     else:
         (directory / "objects").mkdir()
         arguments = [f"file://{directory}/objects"]
-        if context.draw_boolean():
+        if context.draw_boolean() or context.encrypts_volumes:
             (directory / "key").write_text(os.urandom(32).hex())
             arguments += ["--key-file", str(directory / "key")]
     context.cluster.run_logged_command("backup", "target", "add", TARGET_ARGUMENTS[1], *arguments)

@@ -12,7 +12,6 @@ from ..volume import RecordedVolume
 from .disk_states import GRACE_PERIOD_KEY
 from .random_faults import restart_node
 from .repair_owners import wait_for_repair
-from .upgrades import wait_for_feature_level
 
 SOURCE = "controller-1"
 
@@ -20,7 +19,7 @@ SOURCE = "controller-1"
 def start_volumes(context: Context) -> list[RecordedVolume]:
     settings = {GRACE_PERIOD_KEY: 1000, "manager.policy.rebalancing": False}
     context.start_cluster(replica_count=4, controller_count=3, uses_proxies=True, settings=settings)
-    wait_for_feature_level(context)
+    context.wait_for_feature_level()
     return [context.create_volume(size_mib=4, uses_tcp=False, node=SOURCE) for _ in range(3)]
 
 

@@ -13,7 +13,6 @@ from ..sectors import SECTORS_PER_MIB, ZERO, encode_sectors
 from ..volume import RecordedVolume
 from .damage import damage_versions, repair_damage
 from .random_faults import inject_process_fault
-from .upgrades import wait_for_feature_level
 
 IMAGE_MIB = 8
 # No client reaches this write id.
@@ -23,7 +22,7 @@ IMPORTED_WRITE_ID = 1 << 31
 def create_image(context: Context) -> list[int]:
     """Imports a file with a hole, or takes the snapshot of a volume. Returns the image's contents."""
     cluster = context.cluster
-    wait_for_feature_level(context)
+    context.wait_for_feature_level()
     if context.draw_boolean():
         path, sectors = (
             cluster.create_scratch_directory() / "raw",

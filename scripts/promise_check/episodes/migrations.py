@@ -9,12 +9,11 @@ from ..history import MUTATION_KINDS, Kind, Operation, Outcome
 from ..promises import Promise, require_condition
 from ..sectors import get_block_sectors
 from ..volume import RecordedVolume
-from .upgrades import wait_for_feature_level
 
 
 def start_volume(context: Context) -> RecordedVolume:
     context.start_cluster(controller_count=2, uses_proxies=True)
-    wait_for_feature_level(context)
+    context.wait_for_feature_level()
     return context.create_volume(uses_tcp=False)
 
 

@@ -5,7 +5,7 @@ from ..history import Outcome
 from ..promises import Promise
 from ..sectors import SECTORS_PER_MIB
 from .channels import BENCH_MIB, RECORDED_MIB, start_bench, wait_for_bench
-from .upgrades import build_release, wait_for_feature_level
+from .upgrades import build_release
 
 RELEASE_COMMITS = {
     "0_1": "90df27a",
@@ -40,7 +40,7 @@ def upgrade_stopped_cluster(context: Context, release: str, has_crashed: bool) -
                 cluster.stop_nodes(*nodes)
     cluster.upgrade_nodes(*cluster.nodes)
     cluster.start_nodes()
-    wait_for_feature_level(context)
+    context.wait_for_feature_level()
     for item in volume, clone:
         if has_crashed and release in RELEASES_WITHOUT_WRITER and item.has_failed_export():
             item.replace_failed_export()

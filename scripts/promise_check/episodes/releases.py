@@ -12,14 +12,13 @@ from ..sectors import get_block_sectors
 from ..volume import RecordedVolume
 from .metadata import copy_metadata, recover_with_all_nodes
 from .random_faults import inject_process_fault, restart_node
-from .upgrades import wait_for_feature_level
 
 OLD_NODE, NEW_NODE = "controller-1", "controller-2"
 
 
 def start_volume(context: Context) -> RecordedVolume:
     context.start_cluster(controller_count=2, uses_proxies=True)
-    wait_for_feature_level(context)
+    context.wait_for_feature_level()
     return context.create_volume(uses_tcp=False)
 
 

@@ -7,7 +7,6 @@ from ..history import Kind, Outcome
 from ..promises import Promise, require_condition
 from ..volume import RecordedVolume
 from .disk_states import GRACE_PERIOD_KEY, wait_for_members
-from .upgrades import wait_for_feature_level
 
 # Longer than the manager takes to assign a repair owner.
 ISOLATION_DURATION_S = 15
@@ -16,7 +15,7 @@ ISOLATION_DURATION_S = 15
 def start_volume(context: Context) -> RecordedVolume:
     settings = {GRACE_PERIOD_KEY: 1000, "manager.policy.rebalancing": False}
     context.start_cluster(replica_count=4, controller_count=2, uses_proxies=True, settings=settings)
-    wait_for_feature_level(context)
+    context.wait_for_feature_level()
     return context.create_volume()
 
 

@@ -7,7 +7,6 @@ from collections.abc import Iterator
 from ..episode import Context, register_episode
 from ..promises import Promise, require_condition
 from ..volume import RecordedVolume
-from .upgrades import wait_for_feature_level
 
 # Above the 5 s after which a member counts as dead, and below half of the I/O timeout.
 SHORT_CUT_DURATION_S = 10
@@ -17,7 +16,7 @@ SHORT_CUT_DURATION_S = 10
 def load_volumes(context: Context) -> Iterator[RecordedVolume]:
     """Yields the busy volume of controller-1."""
     context.start_cluster(controller_count=2, uses_proxies=True)
-    wait_for_feature_level(context)
+    context.wait_for_feature_level()
     volume = context.create_volume()
     context.create_volume(size_mib=2, node="controller-2")
     with volume.start_workload(queue_depth=32):

@@ -2,7 +2,7 @@
 
 from pathlib import Path
 
-from harness import run_command, wait_until
+from harness import run_command
 
 from ..episode import Context, register_episode
 from ..history import Outcome
@@ -10,7 +10,6 @@ from ..promises import Promise
 from .random_faults import run_random_rounds
 
 PREVIOUS_RELEASE_COMMIT = "36a77b4"
-FEATURE_LEVEL = 6
 BUILD_TIMEOUT_S = 1200
 
 
@@ -27,13 +26,6 @@ def restart_upgraded_nodes(context: Context, nodes: list[str]) -> None:
     context.count_mechanism("upgrade of a node", len(nodes))
 
 
-def wait_for_feature_level(context: Context) -> None:
-    def has_feature_level() -> bool:
-        return context.cluster.run_json_command("status")["feature_level"] == FEATURE_LEVEL
-
-    wait_until(has_feature_level, f"the cluster has feature level {FEATURE_LEVEL}")
-
-
 @register_episode(Promise.MIXED_VERSIONS, Promise.NO_ERROR, weight=2)
 def upgrade_under_load(context: Context) -> None:
     """Upgrades the nodes in any order under load, each by a stop or a kill, around snapshots."""
@@ -46,7 +38,7 @@ def upgrade_under_load(context: Context) -> None:
             with volume.permit_outcomes(*[Outcome.DISCONNECTED] * (node in cluster.controllers)):
                 restart_upgraded_nodes(context, [node])
             volume.wait_until_healthy()
-    wait_for_feature_level(context)
+    context.wait_for_feature_level()
 
 
 @register_episode(Promise.MIXED_VERSIONS, Promise.NO_STALE_REPLICA, Promise.DURABLE, weight=4)
@@ -62,4 +54,4 @@ def mix_faults_with_mixed_versions(context: Context) -> None:
     run_random_rounds(context, upgrade_next_nodes, old_binary=build_release())
     if old_nodes := sorted(context.cluster.old_nodes):
         restart_upgraded_nodes(context, old_nodes)
-    wait_for_feature_level(context)
+    context.wait_for_feature_level()
