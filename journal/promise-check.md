@@ -391,7 +391,7 @@ Another model that wrote none of the product's mechanisms [read the last episode
 | Finding | Outcome |
 |---|---|
 | A release after a power loss left no event if the next takeover ran on another host. | [Fixed](bugs/release-leaves-no-event.md), with the simulator's gap that had hidden it |
-| A second cut, 1 s after the first had healed, left one copy after 7 s instead of 15 s. | That is [by design](suspect-controller.md#details), but the manual did not say so, and now does. The episode was relaxed: of its second cut it requires only that no request fails. |
+| A second cut, 1 s after the first had healed, left one copy after 7 s instead of 15 s. | Both cuts shared one wait. A volume that has served in between now [waits again](suspect-controller.md#details). |
 | Four episodes timed out while every node was silent. | The check's proxies read `/proc/net/tcp` for each connection during a partition, and another program had 50,000 sockets. They now ask the kernel for one socket. |
 | `overwrite_repeated_writes` saw connections close seconds after the source's restart. | The check's mistake. The volume had moved by itself, as documented. That is now permitted from the source's kill on. |
 | `follow_export_ids` first required a new id from a forced attach that changes nothing. | The check's mistake. Each of its forced attaches now moves the volume. |

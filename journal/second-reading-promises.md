@@ -42,4 +42,6 @@ The same model read each hunk that changes or removes a line of a test, a checke
 | 2dea1917 waits for the destination's new size instead of 100 ms | Stricter, as the test then always meets its case. |
 | fa795afb tests the default of one shard | The end-to-end harness and the promise check name their shard counts, so they still cover several. A test that creates its own volume without `--shards` now has one. |
 | 9491bf2c lets an erasure check use other clones' reads | It changes no expected value. Only reads that began after the check count, so the guarantee holds. |
+| 229659b1 expects a second partition to wait 15 s instead of under 6 s | This follows the fix, and bounds the wait from both sides. A new test keeps the old limit's purpose, for a link that hangs again. |
+| 29073a5f, 9cc9ee93, 516f7ab4 and 57c6e66a adapt tests to new routes and to the node limit of a join token | No expected value changed. |
 | New fields, parameters and error texts in 3fde7d84, b35d88ca, 519ebdb4 and 2a7845dd | No expected value changed. |

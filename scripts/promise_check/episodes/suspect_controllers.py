@@ -36,27 +36,23 @@ def cut_off_controller(context: Context, volume: RecordedVolume) -> str:
 
 @register_episode(Promise.SUSPECT_CONTROLLER, Promise.NO_ERROR, weight=3)
 def cut_off_controller_briefly(context: Context) -> None:
-    """Cuts it off for 10 s, also across its own restart. Two copies must remain, and no request may fail."""
+    """Cuts it off twice for 10 s, once across its restart. Two copies must remain, and no request may fail."""
     with load_volumes(context) as volume:
-        cluster, killed_nodes = context.cluster, context.draw_subset(["controller-1"])
-        cut_off_controller(context, volume)
-        end_time = time.monotonic() + SHORT_CUT_DURATION_S
-        with volume.permit_disconnects(*killed_nodes):
-            time.sleep(context.generator.uniform(0, 3))
-            cluster.kill_nodes(*killed_nodes)
-            cluster.start_nodes("controller-1")
-        while time.monotonic() < end_time:
-            members = volume.list_members()
-            message = f"only {members} remain after less than {SHORT_CUT_DURATION_S} s"
-            require_condition(len(members) >= 2, Promise.SUSPECT_CONTROLLER, message)
-            time.sleep(0.2)
-        cluster.end_faults()
-        volume.wait_for_requests()
-        # A second cut may share the first one's wait, so it only must fail no request.
-        cut_off_controller(context, volume)
-        time.sleep(SHORT_CUT_DURATION_S)
-        cluster.end_faults()
-        volume.wait_for_requests()
+        cluster = context.cluster
+        for killed_nodes in context.shuffle_items([[], ["controller-1"]]):
+            cut_off_controller(context, volume)
+            end_time = time.monotonic() + SHORT_CUT_DURATION_S
+            with volume.permit_disconnects(*killed_nodes):
+                time.sleep(context.generator.uniform(0, 3))
+                cluster.kill_nodes(*killed_nodes)
+                cluster.start_nodes("controller-1")
+            while time.monotonic() < end_time:
+                members = volume.list_members()
+                message = f"only {members} remain after less than {SHORT_CUT_DURATION_S} s"
+                require_condition(len(members) >= 2, Promise.SUSPECT_CONTROLLER, message)
+                time.sleep(0.2)
+            cluster.end_faults()
+            volume.wait_for_requests()
 
 
 @register_episode(Promise.SUSPECT_CONTROLLER, Promise.NO_STALE_REPLICA, weight=3)
