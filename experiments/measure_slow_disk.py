@@ -99,6 +99,7 @@ try:
     while written_blocks < 1.5 * options.size_gib * 2**18:
         aging = json.loads(run_command(f"{bench_command} {prefill} --warmup 0s --duration 3s --queue-depth 512 --connections 2"))
         written_blocks, prefill = written_blocks + aging["write"]["count"], "--no-prefill"
+    print("evictions while the volume was aged:", json.loads(run_command("volume show main --json"))["eviction_count"])
     node_pids = {node["name"]: node["pid"] for node in json.loads(run_command("node list --json")) if node["role"] != "manager"}
     for fault_case in options.case or ["replica-1 --flush-stall 50ms"]:
         run_case(bench_command, fault_case, node_pids)

@@ -9,7 +9,8 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use rustix::fs::{
-    AtFlags, CWD, Dir, Mode, OFlags, Stat, mkdirat, openat, renameat, statat, unlinkat,
+    AtFlags, CWD, Dir, Mode, OFlags, Stat, StatxFlags, makedev, mkdirat, openat, renameat, statat,
+    statx, unlinkat,
 };
 use rustix::io::Errno;
 
@@ -110,6 +111,14 @@ impl DirectoryHandle {
 
     pub fn stat_file(&self, name: impl AsRef<Path>) -> io::Result<Stat> {
         Ok(statat(self, name.as_ref(), AtFlags::empty())?)
+    }
+
+    /// Unlike [`Self::stat_file`], it reads no timestamp. Since Linux 6.13, that would make the file's next write
+    /// update its inode.
+    pub fn identify_file(&self, name: impl AsRef<Path>) -> io::Result<InodeId> {
+        let status = statx(self, name.as_ref(), AtFlags::empty(), StatxFlags::INO)?;
+        let device = makedev(status.stx_dev_major, status.stx_dev_minor);
+        Ok(InodeId { device, number: status.stx_ino })
     }
 
     pub fn read_file(&self, name: impl AsRef<Path>) -> io::Result<Vec<u8>> {

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
 use foldhash::HashMap;
-use pipevol_files::{DirectoryHandle, InodeId};
+use pipevol_files::DirectoryHandle;
 use pipevol_protocol::{Checksum, ShardKey, VolumeId};
 use pipevol_store::disk::{DiskOperation, DiskOutput, FileId, FileInfo};
 use rustix::fs::{AtFlags, OFlags, linkat};
@@ -51,7 +51,7 @@ impl StoreFiles {
     /// or replaced still accepts reads, writes and syncs, and a clone's link keeps its link count above zero.
     /// The open file keeps its path in the kernel's cache, so success waits for no device.
     pub fn check_name(&self, file: &OpenFile) -> io::Result<()> {
-        let inode = InodeId::from(self.disk.directory.stat_file(&file.path)?);
+        let inode = self.disk.directory.identify_file(&file.path)?;
         if inode == file.inode { Ok(()) } else { Err(io::ErrorKind::NotFound.into()) }
     }
 
