@@ -56,6 +56,9 @@ region first punches the emptiest segment, whose gaps are long by then. These ar
 
 So a defragmentation pays one punch for five blocks, and has the same result. **A sequential overwrite within ten minutes of heavy random writes loses its empty extents,** and gets runs of 16 KiB.
 
+On the ext4 of an idle 32-core VM, with 1 GiB and one shard, the overwrite itself lost little. It ran at 1,599 and 1,853 MiB/s, against 1,619 and 2,044 with three times the data. The scan after it ran at 1,039 and 1,183 MiB/s, against
+1,714 and 1,499. Those are two trials of 0.7 s on one cluster for each limit (`tx=1` of `experiments/large-volume-switches.patch` is the higher one). A third of one scan's rate does not justify a third copy of the data.
+
 | Option for that overwrite | Judgement |
 |---|---|
 | Skip the gaps under 16, 8 or 4 slots, as a backlog does | 7,727 writes instead of 8,461. Not kept. |

@@ -94,6 +94,33 @@ Longer polling gains about 0.1 ms, which is within the spread, and would apply t
 **The two rounds alone are about 2.5 synced writes, and the round trip is another one,** so no design with a durable marker reaches 3 on this disk. Without any wake-up it would be near 3.7.
 **The `fstatat` calls are not a cause.** The three take 11 µs together, and run while the device works. They no longer format their path each time. The third wait does not occur in this row, whose commits have one block.
 
+### The check of a file's name read its timestamps
+
+The guess that the `fstatat` calls cost nothing counted only their own time. Since Linux 6.13, a file whose timestamps were read gets a precise one at its next write, so nearly every write of a commit also updated its
+inode: 1,146 updates for 1,235 writes. `statx` of the inode number alone leaves 541 for 1,680 on a busy VM. My first guess was that those updates sent the writes to io_uring's threads, which happened to only 4% of them.
+
+These are medians of trials of 1 s, which ran in turn on an idle 32-core VM with one shard. The switches are in `experiments/large-volume-switches.patch`, and each row adds to the one above.
+
+| Variant | Commit, ms | The disk's synced write, ms | Ratio | Cores |
+|---|---|---|---|---|
+| `fstatat` | 0.64, 0.79, 0.65 | 0.112, 0.161, 0.138 | 5.7, 4.9, 4.7 | 2.1–2.2 |
+| **`statx`, as in the product** | 0.70, 0.54, 0.49 | 0.121, 0.153, 0.116 | **5.8, 3.5, 4.2** | 2.2–2.5 |
+| The journal's loop polls for 300 µs, not 100 (`qd=1`) | 0.62, 0.56, 0.48 | 0.151, 0.132, 0.124 | 4.1, 4.2, 3.8 | 2.3–2.5 |
+| Every loop polls for 700 µs, from 1% of load (`qm=10,ql=700`) | 0.47, 0.47, 0.51 | 0.127, 0.124, 0.113 | 3.7, 3.8, 4.5 | 2.6–2.7 |
+
+**Even without a sleep in any daemon, the aim is missed.** The longer polling would apply to every client that waits, and its cost for other loads is not measured, so it is not in the product. On another VM, polling only the pooled loops
+longer gained nothing (0.58 to 0.63 ms against 0.57 to 0.61), and neither did a no-op that makes io_uring submit both markers together (0.54 to 0.61).
+
+A trace of 370 commits with polling, on a busy VM whose synced write took 204 µs, has these medians:
+
+| Step | µs |
+|---|---|
+| The frame: its submission, its completion and the flush | 29, 72 and 95 |
+| The markers: their encoding, and the same three | 15, 32, 71 and 94 |
+| From the second flush to the next frame, through the store, the controller and the client | 235 |
+
+So the two rounds take exactly two synced writes, and the rest is a round trip of six hops. Three times is within reach only on a disk whose synced write takes as long as that round trip, which is 0.2 ms.
+
 ## The journal's own loop
 
 The shared flush first ran on a worker thread, so each round woke that thread and then the disk's loop. That loop cannot wait for a flush, because

@@ -72,3 +72,67 @@ A falling load lowers the size at which a checkpoint starts, and not the one at 
 | A merge of two deltas took 12 pages of each, and inserts where a merge of a base overwrites | 4 pages of each | 1,433 calls over 200 µs, and 296 over 300 | 683 and 177 |
 
 That store costs 1.2 to 1.8 µs for each write there, writes 0.07 to 0.10 blocks of metadata, and fills gaps of 1.3 blocks on a disk that lends nothing.
+
+## Results
+
+Three aged RAM copies of 20 GiB with **one shard** and a cache of 2.5 MiB, on a 32-core VM, with checked reads after each trial. The code had the changes above except the last one of each table, and none of [those for the slowest writes](slow-writes.md).
+`experiments/large-volume-switches.patch` has the switches, and applies after `write-tracer.patch` to the commit that adds it. A trial follows a restart and a warm-up of 8 s. **Each variant ran once, so only large differences count.**
+
+| Variant | Offered writes/s | Seconds | Completed | Write p99 | Cores |
+|---|---|---|---|---|---|
+| All changes | 256,000 | 30 | All, and the warm-up's backlog | 2.2 s; in its last 7 s **2.0, 1.2, 1.4, 3.5, 1.4, 1.4 and 2.1 ms** | 15.2 |
+| All changes, after 16 s of warm-up | 80,000 | 8 | All | 2.7 ms | 3.4 |
+| Without the memtable's size by load (`ml=0`) | 256,000 | 4 | 142,000 | 2.1 s and rising | 8.5 |
+| Without the first four changes to the space (`ob=0,hy=0,rt=0,oa=0`) | 256,000 | 12 | 74,000 | 9.5 s and rising | 6.1 |
+| Only without the earlier opening (`oa=0`), with 1.51 times the data | 256,000 | 8 | All; the backlog ended after 14 s | 1.1 s | 17.2 |
+
+In the other trials at 256,000 writes/s the backlog ended within the warm-up, or up to 4 s after it. So the store now holds the rate, and **the target is not shown: the run of ten minutes has not been made.** Neither has the one on 50 GB, whose
+driver has only run on 600 MB. One member was evicted before the first trial ended. It was presumably during the fill, which got fresh memory at 280 MiB/s, and no later trial added an eviction.
+
+| Tried, and not kept | Result |
+|---|---|
+| Writeback groups of 96 blocks instead of 16, for fewer wake-ups (`wb=96`) | The part *writeback* took 0.43 µs against 0.44. The p99 in a trial's first 25 s was 3.7 to 8.4 ms, against 3.7 to 12. |
+| That, and merge steps of 5 pages instead of 12 | 3.1 to 5.9 ms, with one second of 23 |
+
+## Where the time goes
+
+The main job at 256,000 writes/s on those copies. The stages come from a traced trial of 5 s with the two variants above, 8 s after the start of the load, whose p50 was 0.90 ms and whose p99 was 4.2 ms.
+
+| Stage, in µs | Median | Mean of the slowest 1% |
+|---|---|---|
+| In the client | 80 | 300 |
+| Until the frontend has parsed it | 100 | 200 |
+| Until it has a sequence | 30 | 40 |
+| Until a link has encoded it | 80 | 900 |
+| Until the slowest replica has decoded it | 200 | 1,020 |
+| Until its store takes it | 90 | 1,860 |
+| Until the store reports it | 60 | 90 |
+| The commit, the reply and the client | 170 | 250 |
+
+| | Measured | Limit |
+|---|---|---|
+| CPU time for a write | 53 to 59 µs | [18](wake-ups.md) |
+| Time in turns: the frontend; the shard; each of the controller's six connections | 61%; 61%; 40% | |
+| The same for a replica's store; its write task; its links together | 46 to 65%; 42 to 47%; 68 to 75% | |
+| Why the slowest 1% were last | 36% waited for a core behind a thread that is no event loop, 26% for a store without any single pause, 19% for a wake-up, and 8% for one long turn of a store | |
+
+| Part of the store's task, µs for a write | 2 GiB, cached ([earlier](store-task.md#where-the-time-goes)) | 20 GiB, nothing cached |
+|---|---|---|
+| Checkpoint | 0.32 to 0.37 | 0.58 |
+| Writeback, with the index's reads | 0.44 to 0.48 | 0.44 |
+| Turns, admission and the log record | 0.35 to 0.37 | 0.42 |
+| Its link | 0.32 to 0.34 | 0.38 |
+| Memtable | 0.19 to 0.22 | 0.28 |
+| The ring's header, slots and commits | 0.16 to 0.17 | 0.21 |
+| **Sum, with the profiler's overhead** | 1.82 to 1.89 | **2.31** |
+
+**The aim of 1 µs is missed, and size moves it further away.** No function has more than 0.1 µs. The store was over 90% busy in 0.4% of the windows of 2 ms, so it is not what limits the rate. Only a checkpoint on another thread would
+remove a large part.
+
+## What stands in the way
+
+- **The first seconds after a restart.** Each replica takes 1 GiB of fresh memory for its ring, and on tmpfs 2 GiB more for the space that it allocates ahead, from a VM that supplies about 300 MiB/s. A backlog of up to 2.4 s forms. The limit of 32 MiB
+  for an allocation came after these trials, and is not timed.
+- **The next 20 s,** with a p99 of 4 to 12 ms. They end when the ring reaches its size for a sustained load, and a third of the slow writes waited behind other threads. So the cause is probably the thread that grows the ring, but that is not confirmed.
+  A yield after each of its steps would starve it on a busy host, and was not built.
+- **Short runs.** A large store that borrows nothing fills gaps of 1.3 to 1.8 blocks. That is harmless on tmpfs, and needs 45,000 to 60,000 requests/s of a disk that is over 80% full, at 80,000 writes/s.

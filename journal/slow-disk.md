@@ -177,6 +177,26 @@ Each of 23 deliberate bugs disabled one rule of this entry, of [the flush path](
 `staging_ring_leaves_space_for_witnesses_on_a_small_tmpfs` passed without the ring's limit, because the ring also gives its space to a witness. It now checks the ring's size, and fails.
 `snapshot_behind_a_long_backlog_evicts_no_member` needs the sync once a second, but not the limit of 2 s, which a store test covers.
 
+### Alternately with the probe
+
+The main job for 60 s with one shard on 6 GiB, three times on one cluster, on an otherwise idle 32-core VM. A probe of 35 s followed each trial. The code had [the changes for large volumes](large-volumes.md).
+
+| Trial | Write p50; p99, ms | Flush p50; p99, ms | Evictions | Device writes/s; flushes/s | Tenths with a queue over 30 | The probe's backlog |
+|---|---|---|---|---|---|---|
+| 1 | 0.97; **72** | 1.7; 2,248 | 1 | 20,000; 332 | 7 | 0.01 s |
+| 2 | 0.90; **54** | 1.9; 1,875 | 2 | 20,000; 548 | 4 | 0.10 s |
+| 3 | 0.93; **2.4** | 1.5; 1,190 | 2 | 19,000; 572 | 4 | 0.00 s |
+
+**All three targets are missed: the write p99, the flush p99, and no eviction.** While the device is fast it completes 22,000 to 25,000 writes and 990 flushes a second, with a queue of 8. About every 33 s it falls to 9,000 to 12,000 writes, 70 to 90 flushes
+and 240 to 300 MiB a second. The load needs 335 MiB/s, so a backlog of 1.5 to 2.4 s forms. In trials 1 and 2 the longest flush exceeded the 2 s that the ring covers, which fits their slow writes.
+
+The probe met no such period in 105 s, which is unlikely to be chance. So the disk does not simply slow down at times, as this entry assumed, and **something in the store's load probably brings those periods about.** It asks for half as many again as the probe,
+and for twice the flushes, and the mean over a trial was 19,000 to 20,000 writes/s each time.
+But on another VM, fio held 27,000 writes of 12 KiB and 1,000 synced writes a second for 48 s, twice, on a written file of 3 GiB. So the count alone may not be the cause, which is not found.
+
+Three other differences are untested. The store writes to newly allocated space, which a thin virtual disk must allocate too. It syncs tens of MiB of buffered index pages every few seconds. And each trial followed either the load that
+aged the volume or the deletion of the probe's 16 GiB, on a file system that discards. The next trial should record the device's discards and the store's allocations for each second, after a minute of rest.
+
 ## What remains
 
 - The flush target, the write p99 with one shard, and three clean trials of 60 s on the final version.
