@@ -37,3 +37,10 @@ My first rule refused tokens only while some volume was in recovery mode. The te
 The usage is counted from the records at each request, by a scan of the project's range of names. A counter would need an update in every rule that adds a volume, including the recovery. A project without a quota skips the scan.
 
 A snapshot group checked each member before it added any, and so could have passed the limit by 31. It now asks for all at once.
+
+## Join tokens
+
+A join token admitted any number of nodes until it expired, and it is typed into many shells. It now admits one, unless `--max-nodes` says otherwise.
+
+Counting needs state. A new kind of record would need feature level 6, which a new cluster does not have before its first nodes join. The audit events already record each creation and each join, atomically, and are indexed by
+request id. So the token has a random id, and its uses are the events under that id. The log forgets its oldest event first, which is the creation, so a token ends before any of its uses is forgotten.
