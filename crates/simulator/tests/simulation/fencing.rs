@@ -27,6 +27,27 @@ fn abandoned_write_does_not_replace_a_later_one() -> CheckResult {
 }
 
 #[test]
+fn remainder_of_an_abandoned_write_is_encrypted() -> CheckResult {
+    let volume = VolumeConfig { is_encrypted: true, ..Default::default() };
+    let mut simulation = start_empty_volume(ClusterConfig::default(), volume)?;
+    let client = simulation.get_client();
+    simulation.cluster.stall_requests(&client, RequestQueue::Shards, SECOND);
+    simulation.submit_request(Request::Write {
+        offset: 0,
+        length: 2 * BLOCK_BYTES,
+        is_durable: false,
+    });
+    simulation.run_for(MILLISECOND)?;
+    simulation.cluster.abandon_connection(&client);
+    simulation.execute_request(build_write(0))?.unwrap();
+    assert_reaches_path("write of a closed connection is superseded", || {
+        simulation.run_for(2 * SECOND)
+    })?;
+    assert_ne!(simulation.read_block(1)?, [0; BLOCK_BYTES as usize]);
+    simulation.check_recovery()
+}
+
+#[test]
 fn connections_that_write_one_block_all_make_progress() -> CheckResult {
     let config = ClusterConfig { transport: Transport::Tcp, ..Default::default() };
     let volume = VolumeConfig { io_timeout: 200 * MILLISECOND, ..Default::default() };
