@@ -195,7 +195,8 @@ and for twice the flushes, and the mean over a trial was 19,000 to 20,000 writes
 But on another VM, fio held 27,000 writes of 12 KiB and 1,000 synced writes a second for 48 s, twice, on a written file of 3 GiB. So the count alone may not be the cause, which is not found.
 
 Three other differences are untested. The store writes to newly allocated space, which a thin virtual disk must allocate too. It syncs tens of MiB of buffered index pages every few seconds. And each trial followed either the load that
-aged the volume or the deletion of the probe's 16 GiB, on a file system that discards. The next trial should record the device's discards and the store's allocations for each second, after a minute of rest.
+aged the volume or the deletion of the probe's 16 GiB, on a file system that discards. On a busy VM, a store of 1.5 GiB fell seconds behind after 25 s in which it allocated and freed under 60 MiB,
+so the first is not necessary, although other programs shared that disk. The next trial should record the device's discards and the store's allocations for each second, after a minute of rest.
 
 ## What remains
 
