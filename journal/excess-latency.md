@@ -75,6 +75,15 @@ The shortest round trip of a connection counted as its length, so a link that op
 | A record for each shard, across links | Chosen. The first version also kept it across a restart of the replica, and `constant_round_trip_time_does_not_count_as_a_pause` failed: a node that has moved never joined. |
 | The manager's mark of a slow link | Chosen too, for a controller or a node that has just started. It applies only to a measurement that is under 10 s older than the mark. Otherwise one incident would condemn a distant member for good. |
 
+## A delay beside jitter
+
+On 60 VMs whose pings had a median of 2 to 5 ms and a p99 of 50 ms, members with 20 ms of added delay were evicted only after 8 to 40 s. Two rules took the others' jitter for evidence:
+
+- One late ping of another member restarted the 600 ms. The reference is now the lowest of each member's last four pings, since the suspect is judged by its lowest too.
+- A comparison that such a ping had decided excused the link for 30 s. That now needs a queue of 32 blocks on the link, without which there is nothing to excuse.
+
+In the simulator, with a mean round trip of 4 to 5 ms, four seeds took 3.2, 3.6, 1.9 and 5.9 s before, and 1.5, 0.9, 0.8 and 0.9 s with both changes. They were not timed apart, and have not run on those VMs.
+
 ## Wrong guesses
 
 - **That a pending ping is an excess from the time it is sent.** The pings of different links are not sent together, so a member was evicted while all three were paused. A ping now counts
@@ -87,3 +96,4 @@ The shortest round trip of a connection counted as its length, so a link that op
 - A delay that no controller has seen begin counts as distance. Only a stored history of each node's round trips could tell the two apart.
 - A link must be three times slower than the others, or its pings 400 ms late.
 - A disk that is slightly slower than the others, under a client that saturates them and flushes, gets the whole backlog, and is evicted by the limit for syncs.
+- On links whose jitter is as large as the added delay, a comparison seldom finds three times the others' round trip.

@@ -49,6 +49,8 @@ impl Lag {
 #[derive(Clone, Copy, Default)]
 pub(super) struct Latencies {
     pub ping: Duration,
+    /// The lowest of the last few pings.
+    pub standing_ping: Duration,
     pub write: Duration,
     pub sync: Duration,
     /// The highest of `ping` and `write`, which decays.
@@ -117,6 +119,8 @@ pub(super) struct ExcessLatency {
     pub ping_awaited_since: Option<Instant>,
     pub last_response_at: Instant,
     pub latencies: Latencies,
+    /// The newest is first.
+    recent_pings: [Duration; 4],
     /// As of the last check. See [`super::distance`].
     pub distance: Option<Duration>,
     pub excess: Excess,
@@ -144,6 +148,7 @@ impl ExcessLatency {
             ping_awaited_since: None,
             last_response_at: now,
             latencies: Latencies::default(),
+            recent_pings: [Duration::MAX; 4],
             distance: None,
             excess: Excess::default(),
             symptom: None,
@@ -156,6 +161,10 @@ impl ExcessLatency {
 
     pub fn record_ping(&mut self, round_trip: Duration) {
         (self.latencies.ping, self.ping_awaited_since) = (round_trip, None);
+        self.recent_pings.rotate_right(1);
+        self.recent_pings[0] = round_trip;
+        self.latencies.standing_ping =
+            self.recent_pings.into_iter().fold(round_trip, Duration::min);
         self.record_peak(round_trip);
     }
 
@@ -203,7 +212,8 @@ impl ExcessLatency {
         let Excess { silence, ping, write, write_stall, sync } = self.excess;
 
         let queueing_delay = self.queueing_delay.map_or(Duration::ZERO, |(delay, _)| delay);
-        if is_late_ping(ping, reference.ping) && ping > queueing_delay {
+        // Every one of its pings must be late, so one late ping of another member must not excuse them all.
+        if is_late_ping(ping, reference.standing_ping) && ping > queueing_delay {
             self.late_pings_since.get_or_insert(now);
         } else {
             self.reset_late_pings();

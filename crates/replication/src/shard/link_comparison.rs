@@ -18,6 +18,8 @@ const MIN_LOSS_COUNT: u32 = 2;
 const STEP_TIMEOUT: Duration = Duration::from_secs(1);
 /// For this long after a link has kept up, twice its previous excess counts as a queue.
 const QUEUEING_DELAY_LIFETIME: Duration = Duration::from_secs(30);
+/// Fewer blocks in flight are no queue. A link that keeps up then has only met the other members' jitter.
+const MIN_QUEUE_BLOCK_COUNT: u64 = 32;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Step {
@@ -28,8 +30,8 @@ enum Step {
 #[derive(Clone, Copy)]
 struct Comparison {
     suspect: LinkId,
-    /// The excess latency of its pings before the comparison.
-    excess: Duration,
+    /// The excess latency of its pings before the comparison, if it had a queue of writes.
+    excess: Option<Duration>,
     step: Step,
     step_started_at: Instant,
     loss_count: u32,
@@ -62,7 +64,8 @@ impl LinkComparison {
             {
                 self.0.get_or_insert(Comparison {
                     suspect: link.id,
-                    excess: latency.excess.ping,
+                    excess: (link.unheld_block_count >= MIN_QUEUE_BLOCK_COUNT)
+                        .then_some(latency.excess.ping),
                     step: Step::Draining,
                     step_started_at: now,
                     loss_count: 0,
@@ -105,7 +108,7 @@ impl LinkComparison {
                 link.latency.has_slow_link = true;
             } else {
                 tracing::debug!("late pings wait behind the shard's own writes");
-                link.latency.queueing_delay = Some((2 * comparison.excess, now));
+                link.latency.queueing_delay = comparison.excess.map(|excess| (2 * excess, now));
                 link.latency.reset_late_pings();
             }
             self.0 = None;

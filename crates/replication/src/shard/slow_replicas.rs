@@ -117,6 +117,7 @@ fn find_reference(now: Instant, peers: &[Peer], disk: DiskId) -> Option<Latencie
     let get_ping_wait = |link: &LinkState| now - link.pending_ping.map_or(now, |ping| ping.sent_at);
     Some(Latencies {
         ping: select(&|link| link.latency.latencies.ping.max(get_ping_wait(link)))?,
+        standing_ping: select(&|link| link.latency.latencies.standing_ping)?,
         write: select(&|link| link.latency.latencies.write.max(get_disk_wait(link)))?,
         sync: select(&|link| link.latency.latencies.sync.max(get_disk_wait(link)))?,
         peak: select(&|link| link.latency.latencies.peak)?,

@@ -150,6 +150,22 @@ fn delay_is_detected_on_a_link_that_has_opened_again_meanwhile() -> CheckResult 
     Ok(())
 }
 
+#[test]
+fn delay_is_detected_beside_members_whose_latency_varies() -> CheckResult {
+    for seed in 0..4 {
+        let mut simulation = start_volume(ClusterConfig { seed, ..Default::default() })?;
+        let faults = NetworkFaults { delay: 2 * MILLISECOND, ..Default::default() };
+        REPLICAS.into_iter().for_each(|node| simulation.cluster.set_network_faults(node, faults));
+        run_load(&mut simulation, 2 * SECOND)?;
+        assert_eq!(simulation.get_eviction_count(), 0);
+        let faults = NetworkFaults { constant_delay: 10 * MILLISECOND, ..faults };
+        simulation.cluster.set_network_faults(SLOW_NODE, faults);
+        run_load(&mut simulation, 3 * SECOND)?;
+        assert_members(&simulation, &REPLICAS[1..]);
+    }
+    Ok(())
+}
+
 /// Returns the write p99 of a controller that has started 3 s earlier, beside a delayed node.
 fn restart_beside_delayed_node(simulation: &mut Simulation) -> CheckResult<Duration> {
     simulation.cluster.restart_node(CONTROLLER)?;
