@@ -15,9 +15,11 @@ use pipevol_protocol::VolumeId;
 
 use super::pool::{LoopIndex, TaskId};
 
-/// The share of time that is spent in turns, in thousandths.
+/// The share of time that is spent in turns, in millionths. A loop's load is the sum of its tasks' truncated
+/// loads, so the unit must be far below the load of one task among thousands.
 pub(super) type Load = u32;
-pub(super) const FULL_LOAD: Load = 1000;
+pub(super) const FULL_LOAD: Load = 1_000_000;
+pub(super) const PERCENT: Load = FULL_LOAD / 100;
 
 /// The gap between the two loads prevents oscillation.
 struct Limits {
@@ -29,27 +31,29 @@ struct Limits {
     peak_load: Load,
 }
 
-const ONE_VOLUME_LIMITS: Limits = Limits { packing_load: 750, shedding_load: 880, peak_load: 950 };
+const ONE_VOLUME_LIMITS: Limits =
+    Limits { packing_load: 75 * PERCENT, shedding_load: 88 * PERCENT, peak_load: 95 * PERCENT };
 /// A heavy volume has a pipeline of several loops, and its requests wait in the queue of each. These limits
 /// also apply while a client waits for each reply, because its rate then follows its latency.
 const HEAVY_VOLUME_LIMITS: Limits =
-    Limits { packing_load: 500, shedding_load: 650, peak_load: 700 };
+    Limits { packing_load: 50 * PERCENT, shedding_load: 65 * PERCENT, peak_load: 70 * PERCENT };
 const LIGHT_VOLUMES_LIMITS: Limits =
-    Limits { packing_load: 700, shedding_load: 850, peak_load: 950 };
+    Limits { packing_load: 70 * PERCENT, shedding_load: 85 * PERCENT, peak_load: 95 * PERCENT };
 /// A busy volume has long turns, for which any other volume would wait.
-const MIXED_LIMITS: Limits = Limits { packing_load: 200, shedding_load: 300, peak_load: 300 };
+const MIXED_LIMITS: Limits =
+    Limits { packing_load: 20 * PERCENT, shedding_load: 30 * PERCENT, peak_load: 30 * PERCENT };
 /// A volume is light up to this load, summed over all loops.
-const MAX_LIGHT_LOAD: Load = 500;
+const MAX_LIGHT_LOAD: Load = 50 * PERCENT;
 /// It is heavy above this one.
-const MIN_HEAVY_LOAD: Load = 1500;
+const MIN_HEAVY_LOAD: Load = 150 * PERCENT;
 /// A node has many light volumes once their loads sum to this, or fill its loops, and until they fall to a third.
-const MANY_LIGHT_VOLUMES_LOAD: Load = 1200;
+const MANY_LIGHT_VOLUMES_LOAD: Load = 120 * PERCENT;
 /// Up to this load, such as that of their pings, other volumes do not make a loop shared.
-const NEGLIGIBLE_LOAD: Load = 40;
+const NEGLIGIBLE_LOAD: Load = 4 * PERCENT;
 /// Light volumes can reserve one in this many loops.
 const LOOPS_PER_RESERVED_LOOP: usize = 3;
 /// A task moves between two busy loops only if the load beside it falls by this much.
-const MIN_LOAD_REDUCTION: Load = 200;
+const MIN_LOAD_REDUCTION: Load = 20 * PERCENT;
 
 #[derive(Clone, Copy)]
 pub(super) struct TaskLoad {
@@ -278,12 +282,12 @@ impl Balancer {
 mod tests {
     use super::*;
 
-    /// Each pair is the volume and the load of a task.
+    /// Each pair is the volume and the load of a task, in thousandths.
     fn build_tasks(pairs: &[(u8, Load)]) -> Vec<TaskLoad> {
         let build_task = |(id, &(volume, load)): (_, &(u8, _))| TaskLoad {
             id: TaskId(id),
             volume: VolumeId(volume.into()),
-            load,
+            load: load * PERCENT / 10,
         };
         pairs.iter().enumerate().map(build_task).collect()
     }
@@ -364,7 +368,7 @@ mod tests {
     #[test]
     fn subtasks_that_start_together_get_a_loop_each() {
         let mut balancer = build_balancer(&[&[(1, 900)], &[], &[], &[]]);
-        assert_eq!([(); 3].map(|()| balancer.place_task(VolumeId(1), 400).0), [1, 2, 3]);
+        assert_eq!([(); 3].map(|()| balancer.place_task(VolumeId(1), 40 * PERCENT).0), [1, 2, 3]);
     }
 
     #[test]

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use mio::Interest;
 use pipevol_protocol::{Stage, StageScope, VolumeId};
 
-use super::balancer::{Load, LoopLoad};
+use super::balancer::{Load, LoopLoad, PERCENT};
 use super::pool::{DedicatedLoop, LoopIndex, Loops, TaskId};
 use super::sources::{Registration, Sources};
 use super::{Mailbox, Task};
@@ -18,7 +18,7 @@ use crate::LatencyRecorder;
 
 /// A subtask counts as at least this load, so it gets a loop to itself at once, and keeps it. Two subtasks
 /// on one loop would run in series, and each move disturbs the volume. See `journal/slow-writes.md`.
-const MIN_SUBTASK_LOAD: Load = 400;
+const MIN_SUBTASK_LOAD: Load = 40 * PERCENT;
 
 /// Identifies one task.
 #[derive(Clone)]

@@ -136,6 +136,8 @@ impl PublishedLoad {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::event_loop::balancer::Balancer;
+    use crate::event_loop::pool::LoopIndex;
 
     /// Returns the load of a task in a window with two long turns, after a window with a load of 125.
     fn measure_peak(has_neighbour: bool) -> Load {
@@ -155,6 +157,22 @@ mod tests {
 
     #[test]
     fn peak_counts_in_full_only_on_a_loop_with_one_volume() {
-        assert_eq!([false, true].map(measure_peak), [500, 250]);
+        assert_eq!([false, true].map(measure_peak), [FULL_LOAD / 2, FULL_LOAD / 4]);
+    }
+
+    #[test]
+    fn saturated_loop_sheds_tasks_however_many_it_has() {
+        for task_count in [60, 600, 6000] {
+            let start = Instant::now();
+            let mut meter = LoadMeter::new(start);
+            for index in 0..task_count {
+                let (id, volume) = (TaskId(index as usize), VolumeId((index / 3).into()));
+                meter.record_turn(id, volume, WINDOW_DURATION / task_count);
+            }
+            let tasks = meter.poll_sample(start + WINDOW_DURATION).unwrap().task_loads;
+            let mut balancer = Balancer::new(vec![LoopLoad::new(&tasks), LoopLoad::default()]);
+            let moves = balancer.plan_moves(LoopIndex(0), tasks, false);
+            assert!(!moves.is_empty(), "{task_count} tasks");
+        }
     }
 }

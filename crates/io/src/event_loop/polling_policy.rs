@@ -13,7 +13,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use super::balancer::{Balancer, Load};
+use super::balancer::{Balancer, Load, PERCENT};
 use super::contention::ContentionMeter;
 use super::polling_budget::PollingBudget;
 use super::pool::LoopIndex;
@@ -23,7 +23,7 @@ const PERMISSION_DURATION: Duration = Duration::from_millis(50);
 const POLL_DURATION: Duration = Duration::from_micros(100);
 /// For a loop with this load from one volume, in a pool of this size. Otherwise it delays others.
 const LONG_POLL_DURATION: Duration = Duration::from_micros(300);
-const MIN_LONG_POLL_LOAD: Load = 100;
+const MIN_LONG_POLL_LOAD: Load = 10 * PERCENT;
 const MIN_LONG_POLL_LOOP_COUNT: usize = 4;
 /// A loop does not poll after a wait of this many poll durations.
 const MAX_WAIT_FACTOR: u32 = 3;
@@ -31,7 +31,7 @@ const MAX_WAIT_FACTOR: u32 = 3;
 /// A loop with this load from a heavy volume polls for any client. Its pauses are hardly longer than the
 /// wake-ups that would end them, which the volume's other loops would have to pay for. It needs no
 /// budget, because polling can take little more time than its work does.
-const MIN_HEAVY_POLL_LOAD: Load = 450;
+const MIN_HEAVY_POLL_LOAD: Load = 45 * PERCENT;
 
 /// A longer yield gave away a time slice.
 const MAX_YIELD_DURATION: Duration = Duration::from_micros(1500);
@@ -48,7 +48,7 @@ const YIELD_INTERVAL: Duration = Duration::from_micros(200);
 const MIN_SLEEP_DURATION: Duration = Duration::from_micros(20);
 
 /// A shared loop with this load has an event about every 100 µs.
-const MIN_CROWDED_LOAD: Load = 300;
+const MIN_CROWDED_LOAD: Load = 30 * PERCENT;
 /// Those events also serve its timers, so it needs a timer's interrupt only this long after a deadline.
 const CROWDED_TIMER_SLACK: Duration = Duration::from_micros(300);
 /// Such a loop starts each wait with a sleep of this length that no event ends, so several events share a wake-up,
@@ -228,7 +228,8 @@ mod tests {
             policy.record_load(now, LoopIndex(0), &Balancer::new(loads.map(build_load).into()));
             policy.get_poll_deadline(now).is_some()
         };
-        assert_eq!([[700, 900], [700, 400], [400, 1200]].map(is_polling), [true, false, false]);
+        let loads = [[70, 90], [70, 40], [40, 120]].map(|pair| pair.map(|load| load * PERCENT));
+        assert_eq!(loads.map(is_polling), [true, false, false]);
     }
 
     #[test]
@@ -243,11 +244,11 @@ mod tests {
                 policy.record_load(now, LoopIndex(0), &Balancer::new(vec![LoopLoad::new(&tasks)]));
                 policy
             };
-        for policy in [build_policy(&[700]), build_policy(&[100, 100])] {
+        for policy in [build_policy(&[70 * PERCENT]), build_policy(&[10 * PERCENT; 2])] {
             assert_eq!(policy.get_coalescing_duration(now), None);
             assert_eq!(policy.get_timer_slack(), Duration::ZERO);
         }
-        let mut policy = build_policy(&[200, 200]);
+        let mut policy = build_policy(&[20 * PERCENT; 2]);
         assert_eq!(policy.get_coalescing_duration(now), Some(COALESCING_DURATION));
         assert_eq!(policy.get_timer_slack(), CROWDED_TIMER_SLACK);
         policy.allow_polling(now);
