@@ -70,6 +70,8 @@ def send_transfer(address: tuple[str, int], length: int) -> None:
 
 
 def run_transfers(options: argparse.Namespace) -> None:
+    if time.time() > options.start_time:
+        raise SystemExit(f"--start-time {options.start_time} has passed; choose a later one")
     plan = read_json(options.plan)
     addresses = dict(pair.split("=") for pair in options.addresses)
     listener = socket.create_server(
