@@ -1,6 +1,7 @@
 //! `pipevol node restart` and `pipevol cluster restart`.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::ControlFlow::{self, Break, Continue};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result, bail, ensure};
@@ -15,7 +16,7 @@ use crate::terminal::{Confirmation, format_count, format_optional, start_spinner
 const ROLE_ORDER: [NodeRole; 3] = [NodeRole::Manager, NodeRole::Replica, NodeRole::Controller];
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// A list of the volumes names an obstacle, but costs the manager as much as dozens of requests for its status.
-const MAX_STATUS_WAIT: Duration = Duration::from_secs(2);
+const MAX_STATUS_WAIT: Duration = Duration::from_secs(1);
 /// They are in the URL.
 const MAX_NAMES_PER_REQUEST: usize = 64;
 /// The controller nodes without a rack restart in at most this many steps.
@@ -31,12 +32,6 @@ pub struct ClusterArguments {
     step_timeout_ms: u64,
     #[command(flatten)]
     confirmation: Confirmation,
-}
-
-/// The volumes before the first step.
-struct InitialState {
-    healthy_ids: BTreeSet<VolumeId>,
-    unhealthy_count: usize,
 }
 
 pub async fn restart_node(
@@ -76,12 +71,10 @@ pub async fn restart_cluster(
     let is_healthy = |volume: &&VolumeInfo| volume.state == VolumeState::Healthy;
     let healthy_ids =
         BTreeSet::from_iter(volumes.iter().filter(is_healthy).map(|volume| volume.id));
-    let initial_state =
-        InitialState { unhealthy_count: volumes.len() - healthy_ids.len(), healthy_ids };
     for (index, step) in steps.iter().enumerate().skip(first_index) {
         eprintln!("Step {} of {}: {}", index + 1, steps.len(), step.join(", "));
         let timeout = Duration::from_millis(step_timeout_ms);
-        run_step(step, &initial_state, timeout, client).await.with_context(|| {
+        run_step(step, &healthy_ids, timeout, client).await.with_context(|| {
             format!(
                 "the restart has stopped; resume it with `pipevol cluster restart --from {}`",
                 step[0]
@@ -159,73 +152,104 @@ fn confirm_few_replicas(
     ))
 }
 
+/// In a large cluster some replica is always slow, so no condition here needs all volumes at one instant.
 async fn run_step(
     names: &[String],
-    initial_state: &InitialState,
+    healthy_ids: &BTreeSet<VolumeId>,
     timeout: Duration,
     client: &Client,
 ) -> Result<()> {
-    wait_for_volumes(timeout, async || {
-        let mut obstacles = client.check_stop(names).await?.obstacles;
-        if !obstacles.is_empty() {
-            let is_ready = |volume: &VolumeInfo| {
-                has_few_replicas(volume) && volume.state == VolumeState::Healthy
-            };
-            let volumes = client.list_volumes().await?.into_iter().filter(is_ready);
-            let ready_names = BTreeSet::from_iter(volumes.map(|volume| volume.name));
-            obstacles.retain(|obstacle| !ready_names.contains(&obstacle.volume));
-        }
-        Ok(obstacles
-            .first()
-            .map(|obstacle| format!("volume {}: {}", obstacle.volume, obstacle.reason)))
-    })
-    .await?;
-    let mut restarts = JoinSet::new();
-    for name in names {
-        let (name, client) = (name.clone(), client.clone());
-        restarts.spawn(async move { client.restart_node(&name).await });
+    let mut waiting_names = names.to_vec();
+    while !waiting_names.is_empty() {
+        let select_nodes = async || select_stoppable_nodes(&waiting_names, client).await;
+        let selected_names = wait_for_volumes(timeout, select_nodes).await?;
+        waiting_names.retain(|name| !selected_names.contains(name));
+        let restarts = JoinSet::from_iter(selected_names.into_iter().map(|name| {
+            let client = client.clone();
+            async move { client.restart_node(&name).await }
+        }));
+        restarts.join_all().await.into_iter().try_for_each(|result| result.map(drop))?;
     }
-    restarts.join_all().await.into_iter().try_for_each(|result| result.map(drop))?;
+    let mut awaited_ids = healthy_ids.clone();
     wait_for_volumes(timeout, async || {
-        if wait_for_unhealthy_count(initial_state.unhealthy_count, client).await? == 0 {
-            return Ok(None);
+        if wait_until_all_healthy(client).await? {
+            return Ok(Break(()));
         }
-        let mut volumes = client.list_all_volumes().await?.into_iter();
-        let first = volumes.find(|volume| {
-            volume.state != VolumeState::Healthy && initial_state.healthy_ids.contains(&volume.id)
+        let mut volumes = client.list_all_volumes().await?;
+        volumes.retain(|volume| {
+            volume.state != VolumeState::Healthy
+                && awaited_ids.contains(&volume.id)
+                && names.iter().any(|name| volume.controller == *name || has_replica(volume, name))
         });
-        Ok(first
-            .map(|volume| format!("volume {}: {}", volume.name, format_optional(volume.reason))))
+        awaited_ids = volumes.iter().map(|volume| volume.id).collect();
+        Ok(volumes.into_iter().next().map_or(Break(()), |volume| {
+            Continue(format!("volume {}: {}", volume.name, format_optional(volume.reason)))
+        }))
     })
     .await
 }
 
-/// Returns the number of volumes that are not healthy, once it is at most `max_count` or after [`MAX_STATUS_WAIT`].
-async fn wait_for_unhealthy_count(max_count: usize, client: &Client) -> Result<usize> {
-    let started_at = Instant::now();
+fn has_replica(volume: &VolumeInfo, node: &str) -> bool {
+    volume.replicas.iter().any(|replica| replica.node == node)
+}
+
+/// Breaks with those of `names` that can stop together now. If there are none, continues with an obstacle.
+async fn select_stoppable_nodes(
+    names: &[String],
+    client: &Client,
+) -> Result<ControlFlow<Vec<String>, String>> {
+    let mut names = names.to_vec();
     loop {
-        let counts = client.get_status().await?.volumes;
-        let count = counts.degraded + counts.unavailable;
-        if count <= max_count || started_at.elapsed() >= MAX_STATUS_WAIT {
-            return Ok(count);
+        let mut obstacles = client.check_stop(&names).await?.obstacles;
+        if obstacles.is_empty() {
+            return Ok(Break(names));
         }
-        tokio::time::sleep(POLL_INTERVAL).await;
+        let volumes = client.list_all_volumes().await?;
+        let volumes = BTreeMap::from_iter(volumes.iter().map(|volume| (&volume.name, volume)));
+        let is_ready =
+            |volume: &&VolumeInfo| has_few_replicas(volume) && volume.state == VolumeState::Healthy;
+        obstacles.retain(|obstacle| !volumes.get(&obstacle.volume).is_some_and(is_ready));
+        let Some(first) = obstacles.first() else { return Ok(Break(names)) };
+        let blocking = obstacles.iter().filter_map(|obstacle| volumes.get(&obstacle.volume));
+        let previous_count = names.len();
+        names.retain(|name| !blocking.clone().any(|volume| has_replica(volume, name)));
+        if names.is_empty() || names.len() == previous_count {
+            return Ok(Continue(format!("volume {}: {}", first.volume, first.reason)));
+        }
     }
 }
 
-/// Returns once `find_obstacle` finds none.
-async fn wait_for_volumes(
+/// Returns `false` after [`MAX_STATUS_WAIT`].
+async fn wait_until_all_healthy(client: &Client) -> Result<bool> {
+    let started_at = Instant::now();
+    while started_at.elapsed() < MAX_STATUS_WAIT {
+        let counts = client.get_status().await?.volumes;
+        if counts.degraded + counts.unavailable == 0 {
+            return Ok(true);
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+    Ok(false)
+}
+
+/// Repeats `poll` while it continues with an obstacle.
+async fn wait_for_volumes<T>(
     timeout: Duration,
-    find_obstacle: impl AsyncFn() -> Result<Option<String>>,
-) -> Result<()> {
+    mut poll: impl AsyncFnMut() -> Result<ControlFlow<T, String>>,
+) -> Result<T> {
     let (started_at, spinner) = (Instant::now(), start_spinner("Checking the volumes"));
-    while let Some(obstacle) = find_obstacle().await? {
+    loop {
+        let polled_at = Instant::now();
+        let obstacle = match poll().await? {
+            Break(result) => return Ok(result),
+            Continue(obstacle) => obstacle,
+        };
         let duration = humantime::format_duration(timeout);
         ensure!(started_at.elapsed() < timeout, "waited {duration} for {obstacle}");
         spinner.set_message(format!("Waiting for {obstacle}"));
-        tokio::time::sleep(POLL_INTERVAL).await;
+        // The manager then spends at most half of its time on the lists.
+        tokio::time::sleep(polled_at.elapsed().clamp(POLL_INTERVAL, MAX_STATUS_WAIT)).await;
     }
-    Ok(())
 }
 
 #[cfg(test)]

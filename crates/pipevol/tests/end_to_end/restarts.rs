@@ -4,6 +4,7 @@ use std::fs;
 use std::os::unix::fs::symlink;
 
 use pipevol::cluster::{LocalCluster, reserve_ports};
+use pipevol_protocol::VolumeState;
 
 use crate::harness::*;
 
@@ -44,6 +45,19 @@ fn node_restarts_from_its_installed_executable_only_if_that_passes_its_check() {
     assert_eq!(count_starts(&cluster, "manager-1"), 2);
     load.stop_without_errors();
     volume.assert_converged();
+}
+
+#[test]
+fn cluster_restart_waits_only_for_the_nodes_that_a_degraded_volume_needs() {
+    let cluster = TestCluster::start_with_options(
+        "replica_count = 4\noverrides.replica-4.node.rack = 'rack-replica-3'",
+    );
+    let volume = cluster.create_volume_without_node("replica-4");
+    cluster.kill_node("replica-1").unwrap();
+    volume.wait_for_state(VolumeState::Degraded);
+    let mut command = cluster.build_command("cluster restart --from replica-3 --step-timeout 1s");
+    command.expect_failure("waited 1s for volume db");
+    assert_eq!(["replica-3", "replica-4"].map(|node| count_starts(&cluster, node)), [1, 2]);
 }
 
 #[test]
