@@ -3,7 +3,7 @@
 //! A cause that many nodes share, such as a congested network, would otherwise take a copy from every volume.
 //! The limit counts nodes and not volumes, because one slow node of a small cluster has most of its volumes.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use pipevol_protocol::{DiskId, VolumeId};
 
@@ -26,9 +26,21 @@ pub(super) struct EvictionLimit {
 
 fn permits_eviction(cluster: &Cluster, disk: DiskId) -> bool {
     let nodes = &cluster.slowness.eviction_limit.evicted_nodes;
-    nodes.len() < MIN_EVICTED_NODE_LIMIT
-        || nodes.contains(&cluster.disks[&disk].record.node)
-        || nodes.len() < compute_node_limit(cluster, MAX_EVICTED_NODE_PERCENT)
+    let node = &cluster.disks[&disk].record.node;
+    nodes.contains(node)
+        || count_faults(cluster, nodes.iter().chain([node]))
+            <= compute_node_limit(cluster, MAX_EVICTED_NODE_PERCENT).max(MIN_EVICTED_NODE_LIMIT)
+}
+
+/// The nodes of the rack that has most of them count as one. A rack that goes silent appears slow until its nodes
+/// time out, and may be a tenth of the cluster by itself.
+fn count_faults<'a>(cluster: &Cluster, names: impl Iterator<Item = &'a String>) -> usize {
+    let mut rack_counts = BTreeMap::<_, usize>::new();
+    for name in names {
+        let rack = cluster.nodes.get(name).and_then(|node| node.record.registration.rack.as_ref());
+        *rack_counts.entry(rack.ok_or(name)).or_default() += 1;
+    }
+    rack_counts.values().sum::<usize>() + 1 - rack_counts.values().max().unwrap_or(&1)
 }
 
 /// Returns whether the member on `disk` may be evicted as slow. The caller must then commit that.
