@@ -175,6 +175,38 @@ fn controller_with_long_round_trips_is_marked_unless_all_have_them() {
     }
 }
 
+fn list_stale_nodes(fleet: &Fleet) -> Vec<String> {
+    let volumes = fleet.manager.list_volumes(&PageQuery::default()).items;
+    let replicas = volumes.into_iter().flat_map(|volume| volume.replicas);
+    let stale = replicas.filter(|replica| replica.state == pipevol_protocol::ReplicaState::Stale);
+    std::collections::BTreeSet::from_iter(stale.map(|replica| replica.node)).into_iter().collect()
+}
+
+#[test]
+fn whole_rack_is_evicted_beside_one_slow_node_but_no_further_node() {
+    let mut fleet = Fleet::new(1, 20, 5);
+    create_volumes(&mut fleet, 60);
+    for nodes in [&["r1"][..], &["r0", "r5", "r10", "r15"], &["r2"]] {
+        nodes.iter().for_each(|node| slow_down_node(&mut fleet, node, SlownessCause::Link));
+        fleet.run_seconds(1);
+    }
+    assert_eq!(list_stale_nodes(&fleet), ["r0", "r1", "r10", "r15", "r5"]);
+}
+
+#[test]
+fn slow_replica_does_not_stop_rebalancing() {
+    let mut fleet = Fleet::new(1, 6, 6);
+    create_volumes(&mut fleet, 30);
+    fleet.add_node("r6", NodeRole::Replica, 6);
+    // Each node in turn is evicted, for less than the time that would mark it.
+    for index in 0..20 {
+        fleet.slow_disks.clear();
+        slow_down_node(&mut fleet, &format!("r{}", index % 6), SlownessCause::Link);
+        fleet.run_seconds(1);
+    }
+    assert!(count_placed_volumes(&fleet, "r6") > 0);
+}
+
 #[test]
 fn slow_evictions_and_replacements_are_limited_to_a_few_nodes() {
     let mut fleet = Fleet::new(1, 12, 12);
@@ -182,10 +214,7 @@ fn slow_evictions_and_replacements_are_limited_to_a_few_nodes() {
     let nodes = Vec::from_iter((0..6).map(|index| format!("r{index}")));
     nodes.iter().for_each(|node| slow_down_node(&mut fleet, node, SlownessCause::Link));
     fleet.run_seconds(8);
-    let volumes = fleet.manager.list_volumes(&PageQuery::default()).items;
-    let replicas = volumes.iter().flat_map(|volume| &volume.replicas);
-    let stale = replicas.filter(|replica| replica.state == pipevol_protocol::ReplicaState::Stale);
-    assert_eq!(std::collections::BTreeSet::from_iter(stale.map(|replica| &replica.node)).len(), 2);
+    assert_eq!(list_stale_nodes(&fleet).len(), 2);
 
     fleet.run_seconds(6);
     let slow = fleet.manager.get_status().slow;

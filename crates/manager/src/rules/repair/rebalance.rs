@@ -141,10 +141,12 @@ pub fn rebalance_replicas(cluster: &mut Cluster, now: Instant) {
     }
 }
 
+/// Only a new replica counts. In a large cluster, some replica is always catching up after an eviction.
 fn is_repair_under_way(cluster: &Cluster) -> bool {
-    cluster.repair.rebuilds.keys().any(|(id, disk)| {
+    cluster.repair.rebuilds.iter().any(|((id, disk), rebuild)| {
         let volume = &cluster.volumes[id];
-        cluster.disks[disk].is_reachable()
+        rebuild.used_bytes.is_some()
+            && cluster.disks[disk].is_reachable()
             && volume.is_available()
             && !has_exceeded_grace_period(cluster, *id, *disk)
             && volumes::count_copies(&cluster.disks, &cluster.placement, &volume.record)
