@@ -106,3 +106,7 @@ no I/O error or wrong read. It recovered from the etcd outage in 6.0 s. The long
 a node was killed and 1.97 s after a rack, against 62 ms and 1.41 s in the first table. These are single
 runs of builds that also differ in the data path, so it is open whether the limit of 4 commits costs that
 time. The fifth change was not run at 1,000 servers.
+
+## The restart at 400 servers
+
+Does `cluster restart` finish at 400 servers, and do 1,000 servers recover from a rack's loss? The shared machine cannot hold either run, so they need one 32-core VM of their own.
