@@ -15,7 +15,7 @@ const formatFill = (space) => `${Math.round(100 * getFill(space))}%`;
 
 function createForecast(space) {
   const seconds = getSecondsLeft(space);
-  const text = seconds === Infinity ? "not growing" : formatDuration(seconds);
+  const text = seconds === Infinity ? "no growth seen" : formatDuration(seconds);
   return createElement("span", { class: seconds < 7 * DAY_SECONDS ? "warning" : "" }, text);
 }
 
