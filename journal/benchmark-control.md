@@ -36,3 +36,15 @@ The suite runs the sixth row.
 
 The model never checkpoints, extends a file, punches a hole or touches new memory. Its controller is one thread, 81 to 88% busy in
 the main job, so it is no ceiling for the highest rate or for 15 volumes. On one slow VM it missed in 17 of 18 trials.
+
+## How to run it
+
+```sh
+cargo build --release --manifest-path experiments/write_path_model/Cargo.toml --target-dir target/model
+scripts/benchmark main --size 2G --duration 6s --warmup 2s --repeats 5 --distribution uniform --frontend nbd \
+    --no-probe --model target/model/release/write_path_model --baseline ./old-pipevol
+```
+
+The model does checksums, encryption to three processes, writes into an aged file, and real syncs. It joins the open-loop write cases, `commit` and the
+`writes` group. It runs a case's load and flush stall, without its snapshots, rebuilds or other faults. It always has three copies, NBD and a full
+volume of at most `--size`, and each copy takes twice the volume's size.
