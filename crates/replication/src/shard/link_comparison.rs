@@ -15,6 +15,8 @@ use crate::exchange::LinkId;
 const LATE_PINGS_TIMEOUT: Duration = Duration::from_millis(600);
 /// One comparison can be lost to a single delay of a thread.
 const MIN_LOSS_COUNT: u32 = 2;
+/// Such a delay can also hide a slow link, which would then be excused for [`QUEUEING_DELAY_LIFETIME`].
+const MIN_WIN_COUNT: u32 = 4;
 const STEP_TIMEOUT: Duration = Duration::from_secs(1);
 /// For this long after a link has kept up, twice its previous excess counts as a queue.
 const QUEUEING_DELAY_LIFETIME: Duration = Duration::from_secs(30);
@@ -35,6 +37,7 @@ struct Comparison {
     step: Step,
     step_started_at: Instant,
     loss_count: u32,
+    win_count: u32,
 }
 
 #[derive(Default)]
@@ -69,6 +72,7 @@ impl LinkComparison {
                     step: Step::Draining,
                     step_started_at: now,
                     loss_count: 0,
+                    win_count: 0,
                 });
             }
         }
@@ -98,8 +102,12 @@ impl LinkComparison {
             let is_late = reference.is_some_and(|reference| is_late_ping(excess, reference));
             is_slow = (is_late || has_answered).then_some(is_late);
         }
-        if is_slow == Some(true) && comparison.loss_count + 1 < MIN_LOSS_COUNT {
-            comparison.loss_count += 1;
+        comparison.loss_count += u32::from(is_slow == Some(true));
+        comparison.win_count += u32::from(is_slow == Some(false));
+        if is_slow.is_some()
+            && comparison.loss_count < MIN_LOSS_COUNT
+            && comparison.win_count < MIN_WIN_COUNT
+        {
             (comparison.step, comparison.step_started_at) = (Step::Draining, now);
         } else if is_slow.is_some() || started_at + STEP_TIMEOUT <= now {
             let link = replicas.get_link_mut(comparison.suspect).expect("the suspect has a link");
