@@ -54,6 +54,7 @@ pub async fn restart_cluster(
     context: &Context,
 ) -> Result<()> {
     let (nodes, volumes) = (client.list_nodes().await?, client.list_all_volumes().await?);
+    check_versions(&nodes)?;
     let is_by_host = volumes.iter().any(|volume| volume.failure_domain == FailureDomain::Host);
     let steps = plan_steps(&nodes, is_by_host);
     let first_index = match &from {
@@ -82,6 +83,17 @@ pub async fn restart_cluster(
         })?;
     }
     context.print_change(&names, &format!("Restarted {}", format_count(names.len(), "node")))
+}
+
+/// The feature level would not do, because a new cluster also has level 5 for its first second.
+fn check_versions(nodes: &[NodeInfo]) -> Result<()> {
+    let is_old = |node: &&NodeInfo| node.version.as_deref() == Some("0.5.0");
+    let Some(NodeInfo { name, .. }) = nodes.iter().find(is_old) else { return Ok(()) };
+    bail!(
+        "node {name} runs release 0.5.0, which cannot restart itself; run `systemctl restart \
+         pipevol@ROLE` for the managers, then the replica nodes, then the controllers, as \"Rolling \
+         upgrade\" in docs/runbook.md describes"
+    )
 }
 
 /// The names of the nodes that restart together, in order.

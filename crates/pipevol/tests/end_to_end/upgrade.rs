@@ -86,6 +86,7 @@ fn previous_release_rolls_in_the_documented_order_under_load() {
     volume.create_checked_snapshot(1);
     for node in ["manager-1", "replica-1", "replica-2"] {
         assert_version(&cluster, node, PREVIOUS_VERSION);
+        cluster.build_command("cluster restart").expect_failure("`systemctl restart pipevol@ROLE`");
         upgrade_node(&cluster, &volume, &load, node);
     }
 
