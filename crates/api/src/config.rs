@@ -241,6 +241,12 @@ pub struct ManagerConfig {
 }
 
 impl ManagerConfig {
+    pub fn validate(&self) -> Result<(), ApiError> {
+        self.node.validate()?;
+        self.credentials.validate()?;
+        self.policy.validate()
+    }
+
     pub fn new(
         node: NodeConfig,
         cluster_id: ClusterId,

@@ -62,8 +62,7 @@ pub async fn run_manager(
     config: ManagerConfig,
     shutdown: impl ShutdownTrigger,
 ) -> Result<(), ManagerError> {
-    config.node.validate().and(config.credentials.validate()).map_err(ManagerError::Config)?;
-    config.policy.validate().map_err(ManagerError::Config)?;
+    config.validate().map_err(ManagerError::Config)?;
     let store = Arc::new(MetadataStore::open(&config)?);
     copy_detection::check_store_identity(&config, &store).await?;
     let address = config.node.listen;

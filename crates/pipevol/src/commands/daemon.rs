@@ -94,8 +94,8 @@ pub fn run(role: NodeRole, arguments: Arguments) -> Result<()> {
 
 fn check_config(role: NodeRole, path: &Path) -> Result<()> {
     match role {
-        NodeRole::Manager => drop(load_config::<ManagerConfig>(path)?),
-        NodeRole::Replica => drop(load_config::<ReplicaConfig>(path)?),
+        NodeRole::Manager => load_config::<ManagerConfig>(path)?.validate()?,
+        NodeRole::Replica => load_config::<ReplicaConfig>(path)?.node.validate()?,
         // A new process that failed on one of these would disconnect the clients of a handover.
         NodeRole::Controller => {
             let config: ControllerConfig = load_config(path)?;

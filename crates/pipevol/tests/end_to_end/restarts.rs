@@ -40,6 +40,13 @@ fn node_restarts_from_its_installed_executable_only_if_that_passes_its_check() {
     cluster.run_command("node restart replica-1");
     assert_eq!(count_starts(&cluster, "replica-1"), 3);
     assert_eq!(fs::read_link(format!("/proc/{pid}/exe")).unwrap(), copy);
+    // A value that parses, but that the new process would refuse, must not stop the only manager.
+    let config_path = cluster.get_config_path("manager-1");
+    let config = fs::read_to_string(&config_path).unwrap();
+    let invalid_config = config.replace("master_keys = [", "master_keys = [\"short\", ");
+    fs::write(&config_path, invalid_config).unwrap();
+    cluster.build_command("node restart manager-1").expect_failure("each of master_keys must");
+    fs::write(&config_path, config).unwrap();
     // The only manager answers the command from its new process.
     cluster.run_command("node restart manager-1");
     assert_eq!(count_starts(&cluster, "manager-1"), 2);
