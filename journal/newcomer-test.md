@@ -34,7 +34,7 @@ Not tried: libvirt, live migration, several managers, `volume map`, the CSI driv
 | Symptom | Cause | Fix |
 |---|---|---|
 | `node restart` stopped the only manager, although the runbook says that a bad config leaves the old process running. | The master key was too short. `--check` only parsed a manager's config, and its values were validated at the start. | `--check` validates them too, and a replica node's `[node]` table. Errors that need the disks, the ports or the metadata store still appear only at the start. |
-| `cluster restart` on 0.5.0 said that `/v1/stop-check` is not in the API, and advised a `--from` that would fail in the same way. | It did not look at the feature level. | It does so first, and names the steps to take. |
+| `cluster restart` on 0.5.0 said that `/v1/stop-check` is not in the API, and advised a `--from` that would fail in the same way. | It did not look at the nodes' versions. | It does so first, and names the steps to take. A first attempt checked the feature level, and failed three tests, because a new cluster also has level 5 for its first second. |
 | A new cluster's page said "not growing" while its disks were being written. | The API reports a growth of 0 until it has an estimate. | The page says "no growth seen". |
 | `cluster init` failed with "Permission denied". | The package leaves the owner of an existing `/var/lib/pipevol` alone. | The guide gives the command. |
 
