@@ -106,6 +106,9 @@ Single runs with 2 GiB and two shards on a busy 32-core VM, with everything at r
 | The target delay is four times as long while neither node has a tenant | 0.97 | 2.17 |
 | A restore has 16 packs in flight | 1.07, 1.12 | 1.57, 2.02 |
 
+With one shard and 16 threads, three runs at a load average near 150 took 1.12 to 1.22 s for the backup, against a plain upload of 0.46 to 0.50 s. The restore took 2.12 to 2.42 s, against a plain download of 0.35 s and 2.2 to 2.8 s for fio. **Both still miss twice the plain transfer.**
+The tenant's p99 was 5.7 to 44 ms there even alone, so its target was not tested.
+
 - **A pack spent half of its time before its upload,** so eight packs kept only four connections busy. The price is 150 MiB more for each job. The plain transfers now use 16 connections too, which took the upload from 0.78 to 0.45 s and the download from 0.48 to 0.3 s.
 - **A restore's window kept a queue of 0.5 ms for tenants that did not exist.** Its pings measured only the restore's own tasks. A replica now reports whether it has had a tenant's request within 250 ms, and for that it is told which views belong to jobs
   (`shard/background_clients.rs`). Before, a job also raised its own floor. My first version waited for the tenants' mean rate to reach zero. That takes 3 to 5 s, and gained nothing here.

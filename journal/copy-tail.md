@@ -4,7 +4,7 @@
 
 A rebuild on tmpfs beside 2,000 writes/s did 700 to 819 MiB/s at a p99 near 4 ms. The targets are 1,785 MiB/s, half of a loopback hop, and 2 ms. Both were missed, so [the budget](copy-budget.md) was not trading one for the other.
 
-`experiments/copy-tail-switches.patch` has the switches and a trace of every event-loop turn, with its CPU time and page faults, and of every write's round trip. Its first lines give the base commit and the commands.
+`experiments/copy-tail-switches.patch` has the switches and a trace of every event-loop turn, with its CPU time and page faults, and of every write's round trip. Its first lines give the base commit and the commands. It no longer has the switches for the size of copies and for the pings.
 
 ## The kernel's run queues
 
@@ -41,6 +41,11 @@ With the cluster at real-time priority on a busy 32-core VM, three alternating r
 | All three | 1,439, 1,798, 2,176 | 1.98, 1.00, 1.01 | 25.6, 1.8, 1.4 | |
 
 A scan of 2,048 versions took 0.5 to 0.7 ms in one turn of the store, and its comparison as long in the shard.
+
+## Yielding the core
+
+A loop that yields after 200 µs, or after each turn, should let the other one run. The patch has that as `YIELD=1` and `YIELD=3`. **It has not been timed on an idle VM, and is not in the product.** On a busy one, in two rounds, the p99 was 8.0 and 9.7 ms without it, 7.5 and 7.2 ms with
+the first, and 6.3 and 7.0 ms with the second. With two shards it went from 15.5 and 7.8 to 10.0 and 8.5 ms. Time this first: `experiments/copy_call.sh` of the patch has the variants.
 
 ## Wrong guesses
 

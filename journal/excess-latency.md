@@ -62,7 +62,7 @@ Each run lasts about 20 s on a 32-core VM that other jobs also loaded, with a lo
 had yet. Only a node-wide record of noise could have known better, since each shard sees three links. So few runs do not show that the higher ceiling helped.
 
 A shard now also follows the mean delay of its own checks. With 12 to 24 busy processes on 8 cores that mean was 1.2 to 8.8 ms. Above 0.6 ms, a silence has the 400 ms of release 0.5.0. The peaks
-need a long pause to have happened already, and the mean does not.
+need a long pause to have happened already, and the mean does not. Four runs without this rule had no eviction either, so only the simulator shows its effect.
 
 ## A delay that precedes the link
 
@@ -83,6 +83,15 @@ On 60 VMs whose pings had a median of 2 to 5 ms and a p99 of 50 ms, members with
 - A comparison that such a ping had decided excused the link for 30 s. That now needs a queue of 32 blocks on the link, without which there is nothing to excuse.
 
 In the simulator, with a mean round trip of 4 to 5 ms, four seeds took 3.2, 3.6, 1.9 and 5.9 s before, and 1.5, 0.9, 0.8 and 0.9 s with both changes. They were not timed apart, and have not run on those VMs.
+
+## A comparison that a stall decides
+
+With one shard at 80,000 writes/s, two of six runs on a busy VM did not evict a member behind 1 Gbit/s within 5 s. A trace of six further runs showed one such miss: a stall had delayed every ping of the comparison by 13 to 14 ms, which excused the link
+for 30 s. A link is now excused only after it has kept up four times, and is slow if it loses twice before that.
+
+In six runs afterwards, at real-time priority, each evicted the member. The p99 from 3 s on was 8.8, 2.0, 3.4, 2.7, 3.0 and 3.4 ms, against 3.4 to 9.1 ms before the fault. In one of eight runs with a fault of only 2 s, no comparison had started by its end, for a cause that was not found.
+
+The margin stays small. The 256 writes of that client take about 8 ms on the throttled link and 2 to 3 ms on the others, so a link of 2 Gbit/s would probably not be evicted, although it cannot carry the load.
 
 ## Wrong guesses
 

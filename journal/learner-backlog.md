@@ -35,3 +35,13 @@ Single runs with the trace, on that VM, with the cluster at real-time priority:
 |---|---|---|
 | Cut for 2 s: longest turn of a shard | 92 ms | 6 ms |
 | Throttled to 1 Gbit/s: longest turn; write p99 from 3 s on | 144; 142 ms | 7; 3.6 ms |
+
+Three alternating runs of one binary with a switch, with one shard, at real-time priority and a load average near 150:
+
+| Case, in ms | Without the spool | With it |
+|---|---|---|
+| Pause of 2 s: longest write | 98, 79, 84 | 81, 80, 77 |
+| Cut of 2 s: longest write | 81, 172, 174 | 79, 83, 79 |
+| Throttled: p99 from 3 s on | 578, 2,343, 24 | 20, 32, 2,343 |
+
+The two runs with 2,343 ms evicted nobody, for [another reason](excess-latency.md#a-comparison-that-a-stall-decides). The outliers of 650 and 518 ms did not recur in either variant, so the page faults are only their likely cause. An idle VM has not timed the spool.
