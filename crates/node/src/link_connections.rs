@@ -19,7 +19,7 @@ const MIN_OFFLOADED_BATCH_BLOCK_COUNT: u64 = 16;
 const MAX_BATCH_BLOCK_COUNT: u64 = 48;
 /// A subtask's channel takes every batch while it has less than this queued. The next channel gets only
 /// the excess, so that a steady load keeps few threads busy, and a backlog has all of them.
-const OVERFLOW_BYTES: usize = 192 << 10;
+const OVERFLOW_BYTES: usize = 1 << 20;
 
 /// Stands for one descriptor of the node's budget for channels.
 pub type ChannelPermit = OwnedSemaphorePermit;

@@ -5,7 +5,7 @@
 //! the core for a whole time slice, whereas a sleeping loop would have preempted it.
 //!
 //! If a pool serves light volumes and its threads wait for cores, the polling of a busy volume
-//! delays them. Its loops then sleep at once, and those of one volume yield between turns.
+//! delays them. Its loops then sleep at once.
 //! See `journal/task-migration.md`.
 //!
 //! All loops of a node poll within one [`PollingBudget`], except the busy ones of a heavy volume.
@@ -41,8 +41,8 @@ const YIELD_ALLOWANCE: Duration = Duration::from_millis(10);
 /// Bounds the charge for one yield, during which the whole process may have been stopped.
 const MAX_CHARGED_YIELD: Duration = Duration::from_millis(5);
 
-/// Under contention, a loop yields after it has run for this long. The kernel would end its time
-/// slice only at the next tick, which can be 4 ms away.
+/// The loop of one volume yields after it has run for this long. The kernel can wake another thread on its
+/// core although others are idle, and would switch to it only at the next tick, which can be 4 ms away.
 const YIELD_INTERVAL: Duration = Duration::from_micros(200);
 /// A shorter wait probably returned without a sleep.
 const MIN_SLEEP_DURATION: Duration = Duration::from_micros(20);
@@ -162,10 +162,7 @@ impl PollingPolicy {
 
     /// A shared loop is light, or else every loop is saturated and a yield only costs throughput.
     pub fn is_yield_due(&self, now: Instant) -> bool {
-        self.is_contended
-            && !self.is_shared
-            && now >= self.running_since + YIELD_INTERVAL
-            && self.has_yield_budget(now)
+        !self.is_shared && now >= self.running_since + YIELD_INTERVAL && self.has_yield_budget(now)
     }
 
     fn has_yield_budget(&self, now: Instant) -> bool {
@@ -262,7 +259,10 @@ mod tests {
         policy.record_wait(now, POLL_DURATION);
         policy.allow_polling(now);
         let due_at = now + POLL_DURATION + YIELD_INTERVAL;
+        policy.is_shared = true;
         assert!(!policy.is_yield_due(due_at));
+        policy.is_shared = false;
+        assert!(policy.is_yield_due(due_at));
         policy.is_contended = true;
         assert_eq!(policy.get_poll_deadline(now), None);
         assert!(!policy.is_yield_due(now + YIELD_INTERVAL) && policy.is_yield_due(due_at));

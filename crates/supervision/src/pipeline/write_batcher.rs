@@ -16,8 +16,8 @@ use self::write_pairing::WritePairing;
 
 /// The longest time between two batches.
 const MAX_BATCH_INTERVAL: Duration = Duration::from_micros(400);
-/// The interval shrinks to keep this size. A larger batch saves little more.
-const TARGET_BATCH_BYTES: u64 = 128 << 10;
+/// The interval shrinks to keep this size. With a larger one, a late timer lets the client fill its socket.
+const TARGET_BATCH_BYTES: u64 = 96 << 10;
 /// A batch of this size leaves at once. The default buffer of a Unix socket holds 152 to 224 KiB of writes, so
 /// the client may have been blocked.
 const MAX_BATCH_BYTES: u64 = 148 << 10;
