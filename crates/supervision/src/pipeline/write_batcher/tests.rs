@@ -4,8 +4,8 @@ use super::client_queue::{MIN_EQUAL_PEAK_COUNT, PERIOD_DURATION, WINDOW_DURATION
 use super::*;
 
 const STEP: Duration = Duration::from_micros(10);
-/// One for each round trip.
-const MAX_BATCHES_PER_SECOND: u32 = 3334;
+/// At 80,000 writes/s, with 23 of the 24 writes of a full batch.
+const MAX_BATCHES_PER_SECOND: u32 = 3478;
 const SECOND: Duration = Duration::from_secs(1);
 /// No depth in these tests reaches this rate, so the client runs a closed loop.
 const UNLIMITED_RATE: u32 = 10_000_000;
@@ -109,7 +109,7 @@ fn interval_shrinks_so_that_a_high_rate_does_not_enlarge_the_batches() {
         simulation.run_client(rate, WINDOW_DURATION);
         let counts = simulation.run_client(rate, SECOND);
         assert!(
-            counts.batch_count <= rate / 30 && counts.max_batch_size <= 40,
+            counts.batch_count <= rate / 23 && counts.max_batch_size <= 30,
             "{rate}: {counts:?}"
         );
     }
