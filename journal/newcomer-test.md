@@ -50,4 +50,5 @@ The first two have end-to-end tests, which failed before the fixes.
 - The changelog had two rows with different advice for the same case.
 
 These are fixed. The pages on security, monitoring, benchmarking and verification were rewritten, and the known issues got a list of terms.
-The runbook's tables for unavailable volumes and for recovery mode remain terse. They are keyed by the product's messages, and the messages that this test met each named the next command.
+The runbook's tables for unavailable volumes and for recovery mode were too terse as well, although the messages that this test met each named the next command.
+They were rewritten afterwards, and no newcomer has tried the new text.

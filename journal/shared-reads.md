@@ -52,5 +52,6 @@ In the third, a creation took 47 ms, and at most 63, once the base had spread.
 
 - **Reads of all clones at once have become slow.** The third run gave 805 MiB/s for 200 clones and 4,142 for one volume, and the second 1,308 and 2,109. An [earlier commit](golden-images.md#measurements) had 5,284
   and 4,665. The cause is not confirmed. In a local run the busiest process stayed near one core, which suggests that the light volumes stay on one event loop.
+  **Superseded:** the cause was [a truncation of the tasks' loads](bugs/truncated-task-loads.md), which is fixed.
 - **A drain can nearly stop on an overloaded machine.** `nice scripts/time-clones drain --size 256M`, at load averages of 50 to 300, exceeded its 600 s once without and once with the shared reads. With 16 checks on a disk
   it took 133 s, in one run. There a batch of moves first took 1 s, and then 13 s or more, after which the manager replaced its targets. That script sets a grace period of 2 s. The cause is not confirmed.

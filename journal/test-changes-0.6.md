@@ -72,7 +72,7 @@ Another model, which wrote none of them, read 9217852 and each later commit that
 | 4222f5a0 no longer expects a controller's restart to ask, or to disconnect | Stricter. |
 | e468351d counts the base volume in three tests, and deletes the expected failure of a clone's size | As strict. The test of rebalancing now requires one stored copy of the base for eight moved clones. A base inherits its source's allowances, as any clone does. |
 | 53ddd8b4 counts a client that may migrate as remote | Stricter: it must survive its first host. |
-| 1e6702bb expects an eviction for pauses of 250 ms, and bounds a paused member's cost by 100 ms instead of 600 | This follows the new rule, and the bound is stricter. The brief's stall of 50 ms must still evict nobody. |
+| 1e6702bb expects an eviction for pauses of 250 ms, and bounds a paused member's cost by 100 ms instead of 600 | This follows the new rule, and the bound is stricter. A stall of 50 ms must still evict nobody. |
 | 1e6702bb runs one clone's load for 60 s instead of 30, and kills a manager that a test had paused | Both are set-ups that the faster eviction changed. The assertions are unchanged. The first no longer shows the deletion within 30 s, which nothing promises. |
 | 3c34427f lets a link fail at a gap | Right, and narrow: the missing frame must have taken a channel that ended before its join. A failed link executes nothing further. |
 | 47da8af6 waits for healthy base volumes, and verifies them | Stricter. |
