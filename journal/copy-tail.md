@@ -47,6 +47,8 @@ A scan of 2,048 versions took 0.5 to 0.7 ms in one turn of the store, and its co
 A loop that yields after 200 µs, or after each turn, should let the other one run. The patch has that as `YIELD=1` and `YIELD=3`. **It has not been timed on an idle VM, and is not in the product.** On a busy one, in two rounds, the p99 was 8.0 and 9.7 ms without it, 7.5 and 7.2 ms with
 the first, and 6.3 and 7.0 ms with the second. With two shards it went from 15.5 and 7.8 to 10.0 and 8.5 ms. Time this first: `experiments/copy_call.sh` of the patch has the variants.
 
+**Superseded:** a loop of one volume now [yields every 200 µs](slow-writes.md#overflow-yields-and-the-batch-size). That was timed under writes, and not beside a rebuild.
+
 ## Wrong guesses
 
 - **Large frames ahead of the tenant's on one connection, hashing, and the first touch of tmpfs pages.** The window keeps the first under 0.5 ms, hashing is 4% of the shard's thread, and no tenant waits for the target.
