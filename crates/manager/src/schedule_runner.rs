@@ -126,7 +126,7 @@ async fn resume_backup(
     {
         return Ok(None);
     }
-    Ok(Some(access.start_backup(&origin, &request).await?.id))
+    Ok(Some(access.start_backup(&origin, None, &request).await?.id))
 }
 
 async fn wait_for_job(term: &Term, id: JobId) -> Result<(), ApiError> {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use pipevol_api::{ApiError, CreateBackupRequest, ErrorCode, JobInfo};
+use pipevol_api::{ApiError, CreateBackupRequest, ErrorCode, JobInfo, TokenClaims};
 use pipevol_backup::{
     BackupError, CollectionReport, Repository, VerificationReport, spawn_transfer,
 };
@@ -11,7 +11,7 @@ use pipevol_protocol::BackupId;
 use tokio::sync::Semaphore;
 
 use crate::rules::{BackupOrigin, Manager};
-use crate::term::Term;
+use crate::term::{Term, guard_call};
 
 /// Covers a takeover of the volume, and the warm-up of a new leader.
 const MAX_RULE_WAIT: Duration = Duration::from_secs(45);
@@ -42,14 +42,17 @@ impl TargetAccess {
     pub async fn start_backup(
         &self,
         origin: &BackupOrigin<'_>,
+        token: Option<&TokenClaims>,
         request: &CreateBackupRequest,
     ) -> Result<JobInfo, ApiError> {
         let Self { term, target, repository } = self;
-        let plan = poll_rules(term, |rules, now| rules.plan_backup(now, origin, request)).await?;
+        let plan = guard_call(token, |rules, now| rules.plan_backup(now, origin, request));
+        let plan = poll_rules(term, plan).await?;
         let record =
             repository.start_backup(plan.source, &plan.candidates).await.map_err(convert_error)?;
-        let result =
-            poll_rules(term, |rules, now| rules.start_backup(now, origin, target, &record)).await;
+        let start =
+            guard_call(token, |rules, now| rules.start_backup(now, origin, target, &record));
+        let result = poll_rules(term, start).await;
         // After `Unavailable`, the job may have been stored.
         if result.as_ref().is_err_and(|error| error.code != ErrorCode::Unavailable) {
             repository.delete_backup(record.id).await.map_err(convert_error)?;

@@ -51,6 +51,17 @@ impl StoreProgress {
     }
 }
 
+/// Checks `token` before each `call`, because a request can wait for minutes, and its token may be revoked meanwhile.
+pub fn guard_call<T>(
+    token: Option<&pipevol_api::TokenClaims>,
+    mut call: impl FnMut(&mut Manager, Instant) -> Result<T, ApiError>,
+) -> impl FnMut(&mut Manager, Instant) -> Result<T, ApiError> {
+    move |rules, now| {
+        token.iter().try_for_each(|claims| rules.check_token(now, claims).map(drop))?;
+        call(rules, now)
+    }
+}
+
 impl Term {
     pub fn new(rules: Manager, lease_start: Option<Instant>) -> Self {
         Self {

@@ -308,7 +308,7 @@ impl Manager {
                 projects::get_token_outcome(&self.cluster, token, action)
             }
             Operation::RotateKeys => {
-                encryption::describe_rotation(&self.cluster).map(Outcome::KeyRotation)
+                encryption::get_rotation_outcome(&self.cluster, now).map(Outcome::KeyRotation)
             }
             Operation::RecoverMetadata(_) => {
                 recovery::get_recovery_plan(&self.cluster, now, None).map(Outcome::Recovery)

@@ -1,11 +1,13 @@
 //! Gives encrypted volumes their keys, and wraps those again with a new master key. See journal/encryption.md.
 
+use std::time::Instant;
+
 use pipevol_api::{ApiError, ErrorCode, KeyRotation, MasterKeys, NodeRole, WrappedKey};
 use pipevol_protocol::{DataKey, Encryption, FeatureLevel, VolumeId};
 
 use super::cluster::Cluster;
 use super::feature_gate::require_feature_level;
-use super::records::VolumeRecord;
+use super::records::{NodeRecord, VolumeRecord};
 use super::volumes;
 
 fn get_master_keys(cluster: &Cluster) -> &MasterKeys {
@@ -20,13 +22,30 @@ fn wrap_key(cluster: &Cluster, key: &DataKey) -> Result<WrappedKey, ApiError> {
     get_master_keys(cluster).wrap_key(key).ok_or_else(create_no_master_key_error)
 }
 
-/// Any manager may be the next leader, so all of them must be able to unwrap a key.
-fn require_shared_master_key(cluster: &Cluster, wrapped: &WrappedKey) -> Result<(), ApiError> {
-    let mut managers = cluster.nodes.values().map(|node| &node.record).filter(|node| {
+fn iter_standbys(cluster: &Cluster) -> impl Iterator<Item = &NodeRecord> {
+    cluster.nodes.values().map(|node| &node.record).filter(|node| {
         node.role == NodeRole::Manager
             && !node.is_removed()
             && node.name != cluster.term.get_options().name
-    });
+    })
+}
+
+/// After a rotation the operator removes all but the first key, so no manager may still wrap with another.
+fn require_same_first_key(cluster: &Cluster) -> Result<(), ApiError> {
+    let id = get_master_keys(cluster).iter_ids().next().ok_or_else(create_no_master_key_error)?;
+    match iter_standbys(cluster).find(|node| node.registration.master_key_ids.first() != Some(&id)) {
+        Some(node) => Err(ErrorCode::FailedPrecondition.with_message(format!(
+            "manager {} and the leader {} differ in the first of their `master_keys`; put the new key first in every manager's config, and restart each manager",
+            node.name,
+            cluster.term.get_options().name
+        ))),
+        None => Ok(()),
+    }
+}
+
+/// Any manager may be the next leader, so all of them must be able to unwrap a key.
+fn require_shared_master_key(cluster: &Cluster, wrapped: &WrappedKey) -> Result<(), ApiError> {
+    let mut managers = iter_standbys(cluster);
     match managers.find(|node| !node.registration.master_key_ids.contains(&wrapped.master_key_id)) {
         Some(node) => Err(ErrorCode::FailedPrecondition.with_message(format!(
             "manager {} lacks the first of the leader's `master_keys`; add it to that config and restart the manager, or remove the manager",
@@ -113,6 +132,7 @@ pub fn rotate_keys(cluster: &mut Cluster) -> Result<(), ApiError> {
         }
     }
     changes.first().map_or(Ok(()), |(_, wrapped)| require_shared_master_key(cluster, wrapped))?;
+    require_same_first_key(cluster)?;
     for (id, wrapped) in changes {
         volumes::replace_wrapped_key(cluster, id, wrapped);
         cluster.write_queue.start_group();
@@ -120,7 +140,33 @@ pub fn rotate_keys(cluster: &mut Cluster) -> Result<(), ApiError> {
     Ok(())
 }
 
-pub fn describe_rotation(cluster: &Cluster) -> Result<KeyRotation, ApiError> {
+/// Whether a recovery from the volume's reachable members would find its latest wrapped key.
+fn is_rotation_stored(cluster: &Cluster, record: &VolumeRecord) -> bool {
+    let has_key = |disk| {
+        cluster.recovery.find_stored_version(cluster, record.id, disk) >= record.rotation_version
+    };
+    let mut members = record.membership.healthy_set.iter().copied();
+    // The stores of an unfinished clone get their first record later.
+    record.rotation_version.is_none()
+        || record.clone_source.is_some()
+        || (members.clone().any(has_key)
+            && members.all(|disk| has_key(disk) || !cluster.disks[&disk].is_reachable()))
+}
+
+/// Waits for the stores, because the operator may discard the earlier master keys after a success.
+pub fn get_rotation_outcome(cluster: &Cluster, now: Instant) -> Result<KeyRotation, ApiError> {
+    if let Some(volume) =
+        cluster.volumes.values().find(|volume| !is_rotation_stored(cluster, &volume.record))
+    {
+        let message = format!(
+            "the replicas of volume {} still have its key under an earlier master key, so keep all `master_keys` until `pipevol key rotate` succeeds",
+            volume.record.name
+        );
+        return Err(match volumes::require_available(cluster, now, volume) {
+            Ok(()) => ErrorCode::Pending.with_message(message),
+            Err(error) => error.code.with_message(format!("{message}; {}", error.message)),
+        });
+    }
     let mut ids = get_master_keys(cluster).iter_ids();
     let master_key_id = ids.next().ok_or_else(create_no_master_key_error)?.to_string();
     let records = cluster.volumes.values().map(|volume| &volume.record);

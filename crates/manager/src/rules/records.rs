@@ -241,6 +241,9 @@ pub(super) struct VolumeRecord {
     /// Present if the volume is encrypted. Its clones have the same key.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub wrapped_key: Option<pipevol_api::WrappedKey>,
+    /// The first `description_version` that has `wrapped_key`, if a rotation has replaced that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rotation_version: Option<u64>,
     pub replica_count: u8,
     #[serde(default = "get_default_min_replica_count")]
     pub min_replica_count: u8,

@@ -40,6 +40,12 @@ impl Read<'_, PageQuery> {
             ..self.input.clone()
         })
     }
+
+    /// The same for a list that is ordered by full names.
+    fn get_name_query(&self) -> Result<PageQuery, ApiError> {
+        let mut query = self.get_query()?;
+        self.scope.qualify_cursor(&mut query.after).map(|()| query)
+    }
 }
 
 pub fn build_router() -> Router<Arc<Server>> {
@@ -124,10 +130,10 @@ fn add_project_routes(router: &mut DocumentedRouter) {
 fn add_volume_routes(router: &mut DocumentedRouter) {
     let route = |method: &str, suffix: &str| format!("{method} /v1/volumes/{{volume}}{suffix}");
     router.add_list("listVolumes", "GET /v1/volumes", |read| {
-        Ok(read.rules.list_volumes(&read.get_query()?))
+        Ok(read.rules.list_volumes(&read.get_name_query()?))
     });
     router.add_list("listVolumeStatistics", "GET /v1/stats", |read| {
-        Ok(read.rules.list_volume_statistics(read.now, &read.get_query()?))
+        Ok(read.rules.list_volume_statistics(read.now, &read.get_name_query()?))
     });
     router.add_read("getVolume", &route("GET", ""), |read: Read<NoInput>| {
         read.rules.get_volume(&read.names.volume)
@@ -206,6 +212,7 @@ fn add_snapshot_routes(router: &mut DocumentedRouter) {
             ..read.input.clone()
         };
         query.volume.iter_mut().try_for_each(|name| read.scope.resolve_volume(read.rules, name))?;
+        read.scope.qualify_cursor(&mut query.after)?;
         Ok(read.rules.list_snapshots(&query))
     });
     router.add_command::<NameRequest, SnapshotInfo>(
@@ -278,7 +285,7 @@ fn add_schedule_routes(router: &mut DocumentedRouter) {
 
 fn add_image_routes(router: &mut DocumentedRouter) {
     router.add_list("listImages", "GET /v1/images", |read| {
-        Ok(read.rules.list_images(&read.get_query()?))
+        Ok(read.rules.list_images(&read.get_name_query()?))
     });
     router.add_list("listBaseVolumes", "GET /v1/base-volumes", |read| {
         Ok(read.rules.list_base_volumes(&read.get_query()?))

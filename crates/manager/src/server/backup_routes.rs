@@ -17,6 +17,7 @@ use super::request::{ErrorResponse, Input, NoInput, Operator, PathNames, Reply};
 use super::scope::Scope;
 use crate::rules::{BackupOrigin, Manager, RequestOrigin};
 use crate::target_access::{TargetAccess, convert_error, poll_rules};
+use crate::term::guard_call;
 
 const MAX_PAGE_LENGTH: usize = 1000;
 
@@ -78,6 +79,7 @@ struct Call {
     origin: RequestOrigin,
     names: PathNames,
     scope: Scope,
+    token: Option<TokenClaims>,
 }
 
 impl Call {
@@ -85,7 +87,7 @@ impl Call {
         &self,
         call: impl FnMut(&mut Manager, Instant) -> Result<T, ApiError>,
     ) -> Result<T, ApiError> {
-        poll_rules(&*self.server.get_term()?, call).await
+        poll_rules(&*self.server.get_term()?, guard_call(self.token.as_ref(), call)).await
     }
 
     async fn open_target(&self) -> Result<TargetAccess, ApiError> {
@@ -104,6 +106,8 @@ impl Call {
             if !next.iter().any(|summary| summary.id == id && is_visible(&self.scope, summary)) {
                 return Err(convert_error(BackupError::AbsentBackup(id)));
             }
+            // The token may have been revoked while the target answered.
+            self.poll_rules(|_, _| Ok(())).await?;
         }
         Ok((access, id))
     }
@@ -130,16 +134,22 @@ where
     let (server, names) = (operator.server.clone(), operator.names.clone());
     let arguments = json!([names.target, names.id, input]);
     let work = work(
-        Call { server, origin: get_origin(&operator), names, scope: operator.scope.clone() },
+        Call {
+            server,
+            origin: get_origin(&operator),
+            names,
+            scope: operator.scope.clone(),
+            token: operator.token.clone(),
+        },
         input,
     );
-    Ok(Json(
-        operator
-            .server
-            .long_requests
-            .poll_result(operator.request_id.as_ref(), &arguments, work)
-            .await?,
-    ))
+    let requests = &operator.server.long_requests;
+    let result = requests.poll_result(operator.request_id.as_ref(), &arguments, work).await?;
+    if operator.token.is_some() {
+        // A token that was revoked meanwhile gets no result.
+        let Json(()) = operator.poll_rules(|_, _| Ok(())).await?;
+    }
+    Ok(Json(result))
 }
 
 async fn add_target(call: Call, request: AddTargetRequest) -> Result<TargetInfo, ApiError> {
@@ -168,7 +178,10 @@ async fn start_backup(call: Call, mut request: CreateBackupRequest) -> Result<Jo
     {
         return Ok(job);
     }
-    call.open_target().await?.start_backup(&BackupOrigin::Request(origin), &request).await
+    call.open_target()
+        .await?
+        .start_backup(&BackupOrigin::Request(origin), call.token.as_ref(), &request)
+        .await
 }
 
 async fn start_restore(call: Call, mut request: RestoreRequest) -> Result<JobInfo, ApiError> {
@@ -201,12 +214,22 @@ async fn list_backups(
         .map(str::parse::<BackupId>)
         .transpose()
         .map_err(create_invalid_error)?;
-    let list_page = |call: Call, (after, limit, project): (_, usize, _)| async move {
+    let list_page = |call: Call, (mut after, limit, project): (_, usize, _)| async move {
         let repository = call.open_target().await?.repository;
-        let mut summaries = repository.list_backups(after, limit).await.map_err(convert_error)?;
+        let (scope, mut summaries) = (Scope { project }, Vec::new());
+        // The page is filled with visible backups, so that its cursor is no id of another project.
+        let batch_length = if scope.project.is_some() { MAX_PAGE_LENGTH } else { limit };
+        loop {
+            let batch =
+                repository.list_backups(after, batch_length).await.map_err(convert_error)?;
+            after = batch.get(batch_length - 1).map(|last| last.id);
+            summaries.extend(batch.into_iter().filter(|summary| is_visible(&scope, summary)));
+            if after.is_none() || summaries.len() >= limit {
+                break;
+            }
+        }
+        summaries.truncate(limit);
         let next_after = summaries.get(limit - 1).map(|last| last.id);
-        let scope = Scope { project };
-        summaries.retain(|summary| is_visible(&scope, summary));
         Ok((Vec::from_iter(summaries.into_iter().map(describe_backup)), next_after))
     };
     let project = operator.scope.select_project(query.project.as_deref())?;
@@ -233,7 +256,8 @@ async fn delete_backup(call: Call, _: &str) -> Result<BackupDeletion, ApiError> 
                 rules.record_audit_event(now, call.origin.actor.clone(), message.clone());
                 Ok(())
             };
-            call.poll_rules(audit).await.map(|()| None)?
+            // The backup is gone, even if the token has been revoked meanwhile.
+            poll_rules(&*call.server.get_term()?, audit).await.map(|()| None)?
         }
         // An earlier deletion may have stopped before it released the space.
         Err(error @ BackupError::AbsentBackup(_)) => Some(error),

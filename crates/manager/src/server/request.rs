@@ -23,7 +23,7 @@ use super::Server;
 use super::connections::{Peer, Transport};
 use super::scope::{Scope, is_project_route};
 use crate::rules::Manager;
-use crate::term::Term;
+use crate::term::{Term, guard_call};
 
 /// A client cannot resume a request that has no id, so such a request is held much longer.
 const MAX_WAIT_WITHOUT_ID: Duration = Duration::from_secs(600);
@@ -86,19 +86,15 @@ pub struct Operator {
     /// Those of volumes, images and schedules are full names.
     pub names: PathNames,
     pub scope: Scope,
-    token: Option<TokenClaims>,
+    pub token: Option<TokenClaims>,
 }
 
 impl Operator {
     pub async fn poll_rules<T>(
         &self,
-        mut call: impl FnMut(&mut Manager, Instant) -> Result<T, ApiError>,
+        call: impl FnMut(&mut Manager, Instant) -> Result<T, ApiError>,
     ) -> Reply<T> {
-        // A request can wait for minutes, and its token may be revoked meanwhile.
-        let call = |rules: &mut Manager, now| {
-            self.token.iter().try_for_each(|claims| rules.check_token(now, claims).map(drop))?;
-            call(rules, now)
-        };
+        let call = guard_call(self.token.as_ref(), call);
         let max_wait =
             if self.request_id.is_some() { MAX_SERVER_WAIT } else { MAX_WAIT_WITHOUT_ID };
         Ok(Json(self.server.get_term()?.poll_rules(max_wait, call).await?))

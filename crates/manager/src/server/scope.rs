@@ -101,6 +101,14 @@ impl Scope {
         Ok(())
     }
 
+    /// The same for the `after` of a list, which a project's token takes from the names that it sees.
+    pub fn qualify_cursor(&self, after: &mut Option<String>) -> Result<(), ApiError> {
+        after
+            .iter_mut()
+            .filter(|_| self.project.is_some())
+            .try_for_each(|name| self.qualify_name(name))
+    }
+
     /// The same for the name of a volume that should exist.
     pub fn resolve_volume(&self, rules: &Manager, name: &mut String) -> Result<(), ApiError> {
         match self.project.is_none() && find_stated_project(name).is_none() {

@@ -1,6 +1,7 @@
 //! Join tokens, and the replacement of a node's credential.
 
 use pipevol_api::*;
+use pipevol_manager::rules::NodeAction;
 
 use crate::fleet::{Fleet, assert_refused};
 
@@ -77,4 +78,34 @@ fn replaced_credential_is_revoked_by_the_first_of_two_successors() {
     fleet.run_seconds(3);
     assert_eq!(fleet.manager.get_node("r0").unwrap().state, NodeState::Up);
     assert!(fleet.nodes["c0"].assignments.permissions.is_revoked(&old_identity));
+}
+
+#[test]
+fn join_token_does_not_admit_a_name_again_once_its_node_has_started() {
+    for (scope, name) in [(JoinScope::Node("r0".into()), "r0"), (JoinScope::NewNodes, "new")] {
+        let mut fleet = Fleet::new(1, 1, 1);
+        fleet.run_seconds(1);
+        let claims = create_join_token(&mut fleet, scope.clone(), 1);
+        let request =
+            JoinRequest { role: NodeRole::Replica, name: name.into(), tls_names: Vec::new() };
+        let join = |fleet: &mut Fleet| {
+            fleet.manager.admit_node(fleet.now, "test".into(), &claims, &request)
+        };
+        join(&mut fleet).unwrap();
+        fleet.run_seconds(1);
+        let identity = join(&mut fleet).unwrap();
+        if scope == JoinScope::NewNodes {
+            fleet.add_node(name, NodeRole::Replica, 0);
+        }
+        fleet.stop_node(name);
+        fleet.get_node_mut(name).identity = identity;
+        fleet.start_node(name);
+        fleet.run_seconds(3);
+        if scope == JoinScope::NewNodes {
+            fleet.stop_node(name);
+            fleet.run_seconds(30);
+            fleet.change_node(name, NodeAction::Remove).unwrap();
+        }
+        assert_refused(join(&mut fleet), ErrorCode::PermissionDenied, "has already admitted");
+    }
 }

@@ -67,12 +67,24 @@ fn send_request(
     extra_lines: &str,
     body: &str,
 ) -> (u16, String) {
+    let response = fetch_response(cluster, token, route, extra_lines, body);
+    (response[9..12].parse().unwrap(), response.split_once("\r\n\r\n").unwrap().1.into())
+}
+
+/// Returns the response with its headers.
+fn fetch_response(
+    cluster: &TestCluster,
+    token: &str,
+    route: &str,
+    extra_lines: &str,
+    body: &str,
+) -> String {
     let mut stream = TcpStream::connect(cluster.get_node("manager-1").unwrap().address).unwrap();
     let length = body.len();
     write!(stream, "{route} HTTP/1.0\r\nAuthorization: Bearer {token}\r\n{extra_lines}Content-Length: {length}\r\n\r\n{body}").unwrap();
     let mut response = String::new();
     stream.read_to_string(&mut response).unwrap();
-    (response[9..12].parse().unwrap(), response.split_once("\r\n\r\n").unwrap().1.into())
+    response
 }
 
 #[test]
@@ -403,4 +415,91 @@ fn revocation_and_ownership_survive_a_restore_of_the_metadata() {
     .unwrap();
     assert_contains(cluster.run_command("volume list --config tenant.toml"), "old");
     revoked.build_command("volume list").expect_failure("was revoked");
+}
+
+#[test]
+fn pages_of_a_token_follow_its_own_names_and_name_no_other_backup() {
+    let cluster = TestCluster::start();
+    let directory = cluster.get_directory().display();
+    cluster.run_command(&format!("backup target add t file://{directory}/backups"));
+    let tenants = ["alpha", "omega"].map(|project| Tenant::create(&cluster, project));
+    let backup_ids = tenants.each_ref().map(|tenant| {
+        tenant.run_command("volume create db --size 1M");
+        tenant.run_command("volume create log --size 1M");
+        tenant.run_command("snapshot create db@old log@old");
+        let mut ids = ["db", "log"]
+            .map(|volume| tenant.run_command(&format!("backup create {volume}@old --target t")));
+        ids.sort();
+        ids
+    });
+    for (index, tenant) in tenants.iter().enumerate() {
+        let mut after = String::new();
+        for id in &backup_ids[index] {
+            let route = format!("GET /v1/backup-targets/t/backups?limit=1{after}");
+            let response = fetch_response(&cluster, &tenant.token, &route, "", "");
+            let has_foreign_id = backup_ids[1 - index].iter().any(|id| response.contains(id));
+            assert!(response.contains(id) && !has_foreign_id, "{response}");
+            after = format!("&after={id}");
+        }
+        for (path, field) in [
+            ("volumes?after=db", "name"),
+            ("stats?after=db", "name"),
+            ("snapshots?after=db@old", "volume"),
+        ] {
+            let (_, body) =
+                send_request(&cluster, &tenant.token, &format!("GET /v1/{path}"), "", "");
+            let items: Vec<Value> = serde_json::from_str(&body).unwrap();
+            assert_eq!(Vec::from_iter(items.iter().map(|item| &item[field])), ["log"], "{path}");
+        }
+    }
+}
+
+#[test]
+fn unfinished_clone_does_not_name_its_source_in_another_project() {
+    let cluster = TestCluster::start();
+    let tenant = Tenant::create(&cluster, "acme");
+    cluster.run_command("volume create secret --size 1M");
+    cluster.run_command("snapshot create secret@old");
+    let replicas = ["replica-1", "replica-2", "replica-3"];
+    replicas.iter().for_each(|node| cluster.pause_node(node).unwrap());
+    let (route, body) = ("POST /v1/volumes/secret/snapshots/old/clone", r#"{"name": "acme:copy"}"#);
+    let token = cluster.get_admin_token();
+    std::thread::scope(|scope| {
+        scope.spawn(|| send_request(&cluster, &token, route, "Idempotency-Key: clone\r\n", body));
+        let (_, volume) = wait_until(
+            || send_request(&cluster, &tenant.token, "GET /v1/volumes/copy", "", ""),
+            |(status, _)| *status == 200,
+        );
+        replicas.iter().for_each(|node| cluster.resume_node(node).unwrap());
+        assert!(volume.contains("being cloned") && !volume.contains("secret"), "{volume}");
+    });
+}
+
+#[test]
+fn revocation_ends_a_backup_request_that_waits_for_its_volume() {
+    let cluster = TestCluster::start();
+    let directory = cluster.get_directory().display();
+    cluster.run_command(&format!("backup target add t file://{directory}/backups"));
+    let tenant = Tenant::create(&cluster, "acme");
+    tenant.run_command("volume create db --size 1M");
+    tenant.run_command("snapshot create db@old");
+    cluster.kill_node("controller-1").unwrap();
+    wait_until(
+        || tenant.build_command("volume show db").expect_json(),
+        |volume| volume["state"] == "unavailable",
+    );
+    let (route, body) =
+        ("POST /v1/backup-targets/t/backups", r#"{"volume": "db", "snapshot": "old"}"#);
+    let send = |extra_lines| send_request(&cluster, &tenant.token, route, extra_lines, body);
+    std::thread::scope(|scope| {
+        let waiting_request = scope.spawn(|| send(""));
+        // The work of this request continues after its response.
+        assert_eq!(send("Idempotency-Key: backup\r\n").0, 202);
+        cluster.run_command("token revoke acme-ci");
+        cluster.start_stopped_nodes();
+        let (status, body) = waiting_request.join().unwrap();
+        assert_eq!(status, 401, "{body}");
+    });
+    cluster.run_command("backup create acme:db@old --target t");
+    assert_eq!(cluster.build_command("backup jobs").expect_json().as_array().unwrap().len(), 1);
 }

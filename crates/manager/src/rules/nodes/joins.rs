@@ -4,14 +4,14 @@ use std::time::Instant;
 
 use pipevol_api::units::format_count;
 use pipevol_api::{
-    ApiError, ErrorCode, EventKind, JoinClaims, JoinRequest, JoinScope, NodeIdentity, NodeRole,
-    Revocations, validate_name,
+    ApiError, ErrorCode, Event, EventKind, JoinClaims, JoinRequest, JoinScope, NodeIdentity,
+    NodeRole, Revocations, validate_name,
 };
 
 use super::Nodes;
 use super::sessions::end_session;
 use crate::rules::cluster::Cluster;
-use crate::rules::event_log::{self, EventLog};
+use crate::rules::event_log;
 use crate::rules::records::{NodeRecord, RevocationRecord};
 use crate::rules::term::Term;
 
@@ -58,17 +58,24 @@ pub fn record_join_token(
     event_log::record_audit_event(cluster, now, actor, Some(format_token_id(claims)), message);
 }
 
-/// Returns the id of this use. A node may repeat its join, because the reply can be lost.
+/// Returns the id of this use. A node may repeat its join until it has registered, because the reply can be lost.
 fn authorize_token_use(
-    log: &EventLog,
+    Cluster { event_log: log, nodes, .. }: &Cluster,
     claims: &JoinClaims,
     name: &str,
 ) -> Result<String, ApiError> {
     let token_id = format_token_id(claims);
     let prefix = format!("{token_id} for ");
     let use_id = format!("{prefix}{name}");
+    // A credential's serial is at least the time of its join, and a revocation is above the serial.
+    let is_used = |join: &Event| {
+        nodes.get(name).is_some_and(|node| node.record.serial >= join.time_ms)
+            || nodes.get_min_serial(name) > join.time_ms
+    };
     let cause = if log.find_request(&token_id).is_none() {
         "the metadata no longer lists this join token".into()
+    } else if log.find_request(&use_id).is_some_and(is_used) {
+        format!("this join token has already admitted node {name}")
     } else if log.find_request(&use_id).is_none()
         && log.count_requests(&prefix) >= claims.node_count as usize
     {
@@ -123,7 +130,7 @@ pub fn admit_node(
     let serial = min_serial.max(cluster.term.get_unix_time_ms(now));
     let identity = NodeIdentity { role, name: name.clone(), serial };
     cluster.nodes.check_credential(&identity)?;
-    let use_id = authorize_token_use(&cluster.event_log, claims, name)?;
+    let use_id = authorize_token_use(cluster, claims, name)?;
     event_log::record_audit_event(
         cluster,
         now,

@@ -111,6 +111,17 @@ impl Recovery {
         self.changed_volumes.extend(self.evidence.remove_node(name));
     }
 
+    /// The `description_version` of the record copy that the store on `disk` has reported in this term.
+    pub fn find_stored_version(
+        &self,
+        cluster: &Cluster,
+        id: VolumeId,
+        disk: DiskId,
+    ) -> Option<u64> {
+        let mut claims = self.evidence.iter_claims(cluster, id);
+        Some(claims.find(|claim| claim.is_readable_store(disk))?.evidence.version.description)
+    }
+
     /// Whether the volume's controller node and the store of each of its replicas have reported. One
     /// of them would know of a later history.
     pub fn is_confirmed(&self, cluster: &Cluster, id: VolumeId) -> bool {

@@ -145,7 +145,10 @@ pub fn publish_volume(
 
 /// The stores get the new record too, so that a recovery needs no earlier master key.
 pub fn replace_wrapped_key(cluster: &mut Cluster, id: VolumeId, wrapped: WrappedKey) {
-    super::update_volume(cluster, id, |record| record.wrapped_key = Some(wrapped));
+    super::update_volume(cluster, id, |record| {
+        record.wrapped_key = Some(wrapped);
+        record.rotation_version = Some(record.description_version + 1);
+    });
     notify_controller(cluster, id);
 }
 

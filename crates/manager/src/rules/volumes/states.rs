@@ -2,6 +2,7 @@
 
 use pipevol_protocol::{DiskId, ReplicaState, View, VolumeState};
 
+use super::commands::describe_other_volume;
 use super::copies::{count_confirmed_copies, is_below_min_replicas};
 use super::outages::advise_on_outage;
 use super::volume::Volume;
@@ -72,7 +73,8 @@ pub fn explain_volume_state(cluster: &Cluster, volume: &Volume) -> String {
         return reason;
     }
     if let Some(source) = record.clone_source {
-        return format!("it is being cloned from volume {}", cluster.volumes[&source].record.name);
+        let source_name = describe_other_volume(name, &cluster.volumes[&source].record.name);
+        return format!("it is being cloned from {source_name}");
     }
     if let Some(export_node) = &record.export_node {
         let progress = match volume.get_status() {
