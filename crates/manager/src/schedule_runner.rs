@@ -111,7 +111,9 @@ async fn resume_backup(
         full: false,
     };
     let source =
-        poll_rules(term, |rules, now| rules.plan_backup(now, &origin, &request)).await?.source;
+        poll_rules(term, |rules, now| rules.plan_backup(now, &origin, &access.target, &request))
+            .await?
+            .source;
     let is_same_backup = |backup: &BackupSummary| {
         backup.state == BackupState::Complete
             && backup.record.as_ref().is_some_and(|record| record.source == source)

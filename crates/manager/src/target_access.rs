@@ -28,7 +28,7 @@ pub async fn poll_rules<T>(
 
 pub struct TargetAccess {
     term: Arc<Term>,
-    target: String,
+    pub target: String,
     pub repository: Repository,
 }
 
@@ -46,7 +46,7 @@ impl TargetAccess {
         request: &CreateBackupRequest,
     ) -> Result<JobInfo, ApiError> {
         let Self { term, target, repository } = self;
-        let plan = guard_call(token, |rules, now| rules.plan_backup(now, origin, request));
+        let plan = guard_call(token, |rules, now| rules.plan_backup(now, origin, target, request));
         let plan = poll_rules(term, plan).await?;
         let record =
             repository.start_backup(plan.source, &plan.candidates).await.map_err(convert_error)?;

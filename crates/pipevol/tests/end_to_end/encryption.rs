@@ -97,6 +97,7 @@ fn no_file_holds_the_plaintext_or_the_key_of_any_derived_volume() {
     cluster
         .build_command("backup create db@s --target open")
         .expect_failure("is not; use a target");
+    assert!(!cluster.get_directory().join("open/backups").exists());
     let id = cluster.run_command("backup create db@s --target sealed");
     cluster.run_command(&format!("backup restore {id} restored --target sealed"));
     assert_contents(&cluster.run_command("snapshot attach db@s"));

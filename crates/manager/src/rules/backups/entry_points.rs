@@ -61,9 +61,10 @@ impl Manager {
         &self,
         now: Instant,
         origin: &BackupOrigin,
+        target: &str,
         request: &CreateBackupRequest,
     ) -> Result<BackupPlan, ApiError> {
-        self.backups.plan_backup(&self.cluster, now, origin, request)
+        self.backups.plan_backup(&self.cluster, now, origin, target, request)
     }
 
     pub fn start_backup(

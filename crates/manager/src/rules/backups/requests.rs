@@ -97,6 +97,7 @@ impl Backups {
         cluster: &Cluster,
         now: Instant,
         origin: &BackupOrigin,
+        target: &str,
         request: &CreateBackupRequest,
     ) -> Result<BackupPlan, ApiError> {
         let volume = cluster.volumes.find_volume(&cluster.recovery, &request.volume)?;
@@ -105,6 +106,9 @@ impl Backups {
         let snapshot = record.find_ready_snapshot(&request.snapshot)?;
         volumes::require_available(cluster, now, volume)?;
         crate::rules::encryption::require_key(cluster, record)?;
+        if self.get_target_spec(cluster, target)?.key.is_none() && record.wrapped_key.is_some() {
+            return Err(ErrorCode::FailedPrecondition.with_message(format!("volume {} is encrypted, but backup target {target} is not; use a target that has a --key-file", record.name)));
+        }
         if self.iter_running_jobs().filter(|job| job.volume_id == record.id).count()
             >= MAX_JOBS_PER_VOLUME
         {
@@ -145,10 +149,7 @@ impl Backups {
     ) -> Result<JobInfo, ApiError> {
         let (volume, snapshot) = (source.volume.clone(), source.snapshot.clone());
         let request = CreateBackupRequest { volume, snapshot, full: true };
-        if self.get_target_spec(cluster, target)?.key.is_none() && source.is_encrypted {
-            return Err(ErrorCode::FailedPrecondition.with_message(format!("volume {} is encrypted, but backup target {target} is not; use a target that has a --key-file", source.volume)));
-        }
-        if self.plan_backup(cluster, now, origin, &request)?.source != *source {
+        if self.plan_backup(cluster, now, origin, target, &request)?.source != *source {
             return Err(ErrorCode::FailedPrecondition
                 .with_message("the snapshot was replaced meanwhile; try again"));
         }
