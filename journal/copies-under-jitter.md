@@ -57,5 +57,5 @@ Choosing the source with the fewest blocks in flight changed nothing, because bo
 
 ## What remains
 
-- A check's reads stay small. After a rack's return to the 60 VMs, the hosts made 4,400 device requests a second for 33 MiB/s, and the tenants' p50 was 10 ms. A window for a disk has no probe but its own transfers, so small transfers show little jitter. That cause is not confirmed.
+- A check's reads stay small. After a rack's return to the 60 VMs, the hosts made 4,400 device requests a second for 24 MiB/s of reads and 9 of writes, and the tenants' p50 was 10 ms. A window for a disk has no probe but its own transfers, so small transfers show little jitter. That cause is not confirmed.
 - The rows of [copy-budget.md](copy-budget.md) on one machine were not timed again. The link model's results on quiet links are the same as before.

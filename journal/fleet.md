@@ -110,3 +110,18 @@ time. The fifth change was not run at 1,000 servers.
 ## The restart at 400 servers
 
 Does `cluster restart` finish at 400 servers, and do 1,000 servers recover from a rack's loss? The shared machine cannot hold either run, so they need one 32-core VM of their own.
+
+The restart had one step for each controller node, because each has a rack of its own in this test, and every step listed all volumes. So its time grew with the square of the fleet.
+A step now polls the status, and lists the volumes only if some are not healthy after a second. Controllers without a rack also restart a tenth at a time, which this test does not exercise.
+With 100 servers on a busy VM, the phase took 74 s before and 28 s after, in one run each.
+
+| Run, once each | Result |
+|---|---|
+| 400 servers, `--skip idle --duration 2s --rate 600 --volume-data 8K --control-cores 3`, staging rings of 8 MiB | **Every phase passed.** The restart took 179 s, with no error and a longest request of 652 ms. Three copies returned 6.2 s after a node's kill and 18.4 s after a rack's. A cold start took 23 s. |
+| 1,000 servers and 20,000 volumes, `--rate 2000 --volume-data 8K --control-cores 6`, one manager, rings of 8 MiB and no disk journal | **It recovered from the loss of a rack:** 5,962 volumes had three copies after 38.5 s, with no error or wrong read. The cores were saturated, and writes paused for up to 11.3 s. Of the faults, only that one ran. |
+| 400 servers at the default rate, on another VM | The steady state kept 18 cores busy. **The restart had not ended after about 150 s,** at that run's time limit. |
+| The same, on the VM of the first two rows | Stopped before the restart. The VM lost 44% of its time to its host, and nodes timed out 2,790 times while the volumes were filled. |
+| 1,000 servers with the default rings, after the third row | The phase `start` had not ended at a limit of 200 s. |
+
+In the first row, the ten racks of replica nodes took 12 s. The 400 controller steps took 0.2 s each at first, and about 0.9 s once the VM lost 64% of its time to its host.
+Giving the controllers the racks of their servers would make those ten steps. **So the test has not passed with its default options.**

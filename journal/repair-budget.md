@@ -93,7 +93,7 @@ Whether the manager fell behind only for lack of CPU time is not known. With 30 
 
 **On an idle VM, the run with 400 servers passes without the phase `restart`.** That was one run of the product code of f90d4597. No phase had an I/O error or a wrong read. Three copies returned 6.6 s after a node's kill
 and 14.1 s after a rack's, during which writes paused for up to 3.1 s. A cold start took 48 s. **The manager still used 96% of a core in the steady state,** with 179 transactions/s, where [three managers took 58%](fleet.md) in an
-earlier release. I did not find why.
+earlier release. [partial-reports.md](partial-reports.md) has the cause.
 
 A second run included `restart`, and I ended it at my own time limit, four minutes into that phase. It was advancing: 587 of the 801 restarts had been ordered, the last for a controller node. Its error counts and pauses are missing.
 

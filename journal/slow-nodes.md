@@ -60,4 +60,4 @@ An end-to-end test slows a real disk under load and waits for its replacement, a
 
 - A slow source makes its targets crawl, and they are replaced in vain, up to twice the replica count. The first target continues meanwhile.
 - A controller that is marked is only reported and avoided. Its exports stay, because their clients are on its host.
-- The thresholds were chosen on paper, and have not met a fleet of separate machines.
+- The thresholds were chosen on paper. [On 60 VMs](fleet-second-run.md#other-cases) they marked each injected fault but the packet loss, and several hosts that lost CPU time.
