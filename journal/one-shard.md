@@ -7,6 +7,7 @@ at 80,000 writes/s, and 4.5 cores for 15 light volumes, the last two at a p99 un
 
 **Result.** One shard with channels holds 256,000 writes/s on 10 to 12 cores, where two need 14 to 16, and takes 2.8 to 3.3 cores at 80,000. No variant had a p99 under
 2 ms at 256,000 writes/s in every trial. **The default stays at two shards,** because [one has a longer tail at 80,000 writes/s](#one-shard-or-two).
+**Superseded:** [later changes](slow-writes.md#one-shard-by-default) made one shard the default.
 
 ## Method
 
