@@ -24,10 +24,12 @@ The [bug reports](bugs/README.md) have their own index.
 | [Riding out a slow disk](slow-disk.md) | A staging ring that grows with the load rides out a slow disk. It also explains why the flush p99 of 0.5.0 was seconds. |
 | [The cipher of TLS records](record-cipher.md) | ring is faster on CPUs with VAES and without AVX-512, and AWS-LC on the others. |
 | [The rules of channels](channel-rules.md) | Every frame of a link has a number, so the state machines see one ordered link and no rule changed. |
-| [Channels in the daemons, and the default shard count](one-shard.md) | One shard with channels saves a quarter of the cores, but has a longer tail at 80,000 writes/s, so the default stays at two. It also says what limits 15 light volumes. |
+| [Channels in the daemons, and the default shard count](one-shard.md) | **Superseded.** One shard with channels saves a quarter of the cores, but had a longer tail at 80,000 writes/s, so the default stayed at two. It also says what limits 15 light volumes. |
 | [The store's task](store-task.md) | Staging in the link's subtask and paced checkpoints bring the store's task to 1.5 µs for each write. The aim of 1 µs is missed. |
 | [A database's other traffic](database-traffic.md) | Larger pages, reads, a log writer and scans, beside release 0.5.0. |
 | [Small requests beside large ones](bulk-writes.md) | Large writes stay unsequenced while small requests pass them, which changes no rule and no message. |
+| [The slowest writes at high rates](slow-writes.md) | A tracer charges each slow write to its cause. One shard became the default, with stable subtasks and smaller batches, and single pauses now decide the p99. |
+| [The CPU time of light volumes](light-volumes.md) | Holding a single write for the next saves 40% of the cores of 15 light volumes. A model of the messages alone takes 3.7 cores. |
 
 ## The store and its disk
 
@@ -45,6 +47,7 @@ The [bug reports](bugs/README.md) have their own index.
 | [Scans and large writes on an aged volume](aged-scans.md) | An aged scan was already at the disk's rate for its pattern, so scanned data is defragmented and large writes go to empty extents. |
 | [Reads with a cold index](cold-index.md) | Keeping run descriptors in the cache halves the file reads of a random read on a full server. |
 | [Golden images: clones that stay thin on every disk](golden-images.md) | A base is several ordinary volumes, and a rebuild starts from a stale clone of it. Clones share index pages without a new format. |
+| [The main job on large volumes](large-volumes.md) | At 20 GiB a store released and reallocated its space forever, and a small index cache let stalled syncs stop writes. |
 
 ## Replication
 
@@ -67,6 +70,12 @@ The [bug reports](bugs/README.md) have their own index.
 | [Excess latency decides that a member is slow](excess-latency.md) | A member is slow by how long requests waited for it alone. |
 | [A slow member becomes a learner](learners.md) | A slow member keeps its link and the write stream, and joins again as a finished rebuild does. |
 | [Snapshot groups](snapshot-groups.md) | Each controller holds its cut until the manager has seen all, and its commit says whether that hold lasted. |
+| [The memory of a learner's backlog](learner-backlog.md) | Freeing the backlog of a learner stalled its shard for 90 ms or more, so the backlog now goes to pages that another thread prepares. |
+| [A controller that would drop to one copy](suspect-controller.md) | A controller that alone cannot reach its members waits for half of the I/O timeout before it drops to one copy. |
+| [What a tenant waits for beside a rebuild](copy-tail.md) | Beside a rebuild, the p99 comes from the kernel's run queues. Real-time priority met both targets with the same executable. |
+| [Copies on hosts that wait for cores](copies-under-jitter.md) | The jitter of hosts that wait for cores slowed the copies, so their size now follows it. |
+| [Shared reads of a base](shared-reads.md) | The checks of clones share a read of their base only if it began after them. |
+| [A forwarded write that is sent again](repeated-writes.md) | How a write that a migration sends again is kept from taking effect twice. |
 
 ## The manager and operations
 
@@ -99,6 +108,11 @@ The [bug reports](bugs/README.md) have their own index.
 | [Finding and replacing a slow node](slow-nodes.md) | Every second counts toward the grace period, and each MiB of progress takes one back. The manager locates a slow node from the controllers' reports. |
 | [Repairing a volume whose controller is lost](repair-owner.md) | Another controller owns a volume for its repair, while the export stays recorded for the lost node. |
 | [Schedules](schedules.md) | One record lists the unfinished runs, and each step finds its earlier result. Five rules keep a schedule from deleting what is still needed. |
+| [A heartbeat carries what has changed](partial-reports.md) | The manager parsed 40 MB of JSON a second. Sending only the entries that changed helped, and its profile is now flat. |
+| [The fleet on 60 VMs, with release 0.6.0's repair](fleet-second-run.md) | No flushed write was lost on 60 VMs. A rack's repair is limited by the path through the controllers. |
+| [Projects, tokens and quotas](projects.md) | A project is a prefix of each name, which the server adds before the rules see a request. |
+| [Encryption at rest](encryption.md) | The shard encrypts at admission, because a router exists before any manager has sent the key. |
+| [The fleet page, and the forecast of full disks](fleet-page.md) | Static files call the public API. The forecast takes the lower rate of two half windows, so an import raises no alarm. |
 
 ## Clients
 
@@ -107,6 +121,8 @@ The [bug reports](bugs/README.md) have their own index.
 | [The vhost-user-blk frontend](vhost-user-blk.md) | Why the virtqueue is our own, and how a misbehaving client is kept from blocking other tenants. |
 | [Protocol conformance and fuzzing](conformance.md) | Where the frontends deviated from the NBD, vhost-user and virtio specifications, and what fuzzing found. |
 | [Tenant workloads](tenant-workloads.md) | How ext4, xfs and PostgreSQL run on a volume through faults, on a kernel without the NBD driver. |
+| [Mapping a volume to a kernel block device](volume-map.md) | A mapped device has one connection, because with four a controller's crash paused it for 35 s. |
+| [The CSI driver, and an orchestrator's detach](csi.md) | An orchestrator's detach acknowledges only the loss of unflushed writes. |
 
 ## Verification
 
@@ -130,6 +146,8 @@ The [bug reports](bugs/README.md) have their own index.
 | [Three rules without a test](missing-tests.md) | Three rules that had no test. None hid a bug. |
 | [A rebuild test timed out on an overloaded host](slow-rebuild-test.md) | A test that timed out on an overloaded host was slow, not stuck. |
 | [Untried leads](untried-leads.md) | Suspicions that nobody has confirmed. |
+| [Second reading of the last checker changes](second-reading-promises.md) | Each change to a checker, compared with the promise that it checks by a model that had not written it. |
+| [The manual, tried by a newcomer](newcomer-test.md) | A model that had read only the manual set up a cluster, served a VM, upgraded and restored a backup. |
 
 ## Measuring
 

@@ -4,9 +4,10 @@ Each report gives the symptom, the cause, the fix with its cost, and the test.
 
 ## Open
 
-All or part of each is a [known issue](../../docs/known-issues.md).
+All or part of each is a [known issue](../../docs/known-issues.md), or a defect of a test.
 
 - [A repeated revert that had succeeded answers that nothing was changed (open)](applied-revert-reports-refusal.md)
+- [The test of a saturated shard's channels needs an idle core](channel-test-needs-a-core.md)
 - [A cleanly stopped export failed when it moved](clean-stop-then-move-fails-export.md)
 - [A working member on a congested link is evicted in favour of one whose disk hangs: open](congested-member-evicted-for-hung-disk.md)
 - [A controller node accepted more volumes than it could serve](controller-overload.md)
@@ -21,16 +22,15 @@ All or part of each is a [known issue](../../docs/known-issues.md).
 - [Damage on two members stopped a takeover](protected-members-block-takeover.md)
 - [QEMU waited without a bound after the controller's host crashed](qemu-hangs-after-host-crash.md)
 - [A recovery listed a loss for each queued rebuild](queued-rebuild-counts-as-loss.md)
-- [Rebalancing repeats the move of a volume with an unreadable block](rebalancing-repeats-stalled-move.md)
 - [After a metadata recovery, a finished restore's volume was deleted](recovered-restore-deletes-volume.md)
 - [A recovered volume waited for a member that it did not need](recovery-awaits-dead-member.md)
 - [A member that reconnects on a saturated network makes writes time out](restarted-member-lags-on-congested-link.md)
 - [A restore during an upgrade from 0.2.0 fails a cleanly stopped export](restore-after-upgrade-fails-export.md)
-- [After a recovery, an evicted replica serves beside members that were rolled back](rolled-back-members-hide-eviction.md)
 - [Writes that saturated the network evicted members down to one copy](saturated-network-evicts-members.md)
 - [Equally slow disks evicted members in a takeover, and no rebuild finished](slow-disks-in-takeover.md)
 - [Sustained writes miss the latency target, and have evicted working replicas](sustained-load.md)
 - [On exhausted disks, reads waited behind a write, and a trim evicts members](trim-evicts-full-members.md)
+- [A saturated event loop with hundreds of tasks shed none](truncated-task-loads.md)
 
 ## Undetectable in part
 
@@ -54,6 +54,7 @@ A report also gives any smaller limits that its fix has left.
 - [One report without its store made an old copy count as verified](absent-store-hides-old-copy.md)
 - [After an accepted loss, a rebuilt replica was retired with a block's only intact copy](accepted-loss-retires-unread-replica.md)
 - [An accepted loss deleted a replica that was restoring blocks](accepted-loss-stops-rebuild.md)
+- [A controller's commit in recovery mode erased the memory of another history](adopted-commit-hides-fork.md)
 - [An adopted replica counted as proof that no write was lost](adopted-replica-hides-lost-writes.md)
 - [`PipevolDataLost` missed an event after a change of leader](alerts-miss-leader-change.md)
 - [The advised disk removal selected the healthy disk](ambiguous-disk-path.md)
@@ -129,6 +130,7 @@ A report also gives any smaller limits that its fix has left.
 - [An interrupted copy made a rolled-back store look current](interrupted-copy-hides-rollback.md)
 - [An interrupted salvage let the newer replicas be overwritten](interrupted-salvage-overwrites-replica.md)
 - [An interrupted snapshot appeared after its volume served again](interrupted-snapshot-appears-late.md)
+- [A used join token issued another credential for the same name](join-token-admits-name-twice.md)
 - [Read errors in the journal became a permanent loss](journal-read-error-becomes-loss.md)
 - [A kept replica let an old check permit a later erasure](kept-replica-extends-check.md)
 - [A volume with a kept replica was `healthy`](kept-replica-is-healthy.md)
@@ -154,11 +156,13 @@ A report also gives any smaller limits that its fix has left.
 - [A paused node executed a withdrawn deletion order](paused-node-executes-old-deletion.md)
 - [A paused rebuild target took the controller past its memory budget](paused-target-exceeds-memory.md)
 - [A paused standby delayed assignments after an outage of etcd](poll-waits-for-paused-standby.md)
+- [A project's token learned names of other projects, and outlived its revocation](project-token-exceeds-its-scope.md)
 - [A recovery listed a loss for each queued rebuild of a clone](queued-clone-rebuild-counts-as-loss.md)
 - [Queued clones kept a member from retiring](queued-clones-block-retirement.md)
 - [Lost marks from brief read errors stayed until the next scrub](read-error-is-not-retried.md)
 - [The read window collapsed on slow, parallel disks](read-window-collapses.md)
 - [Reads alone evicted healthy members](reads-evict-members.md)
+- [Rebalancing repeats the move of a volume with an unreadable block](rebalancing-repeats-stalled-move.md)
 - [A rebuild gives each clone a private copy](rebuild-multiplies-clone-space.md)
 - [A rebuild retried a block whose loss was accepted](rebuild-retries-accepted-loss.md)
 - [A rebuild erased blocks that its source had lost](rebuild-spreads-lost-range.md)
@@ -174,6 +178,7 @@ A report also gives any smaller limits that its fix has left.
 - [A lossy recovery trusted the boot id of an old writer](recovery-trusts-old-boot-id.md)
 - [A recreated segment vanished in a power loss](recreated-segment.md)
 - [A refused revert reported success](refused-revert-reports-success.md)
+- [A release acknowledged lost writes without its event](release-leaves-no-event.md)
 - [A removal in recovery mode broke a serving volume](removal-in-recovery-mode.md)
 - [A removed disk returns to service when mounts change](removed-disk-returns.md)
 - [A removed node became the only member](removed-node-serves.md)
@@ -196,6 +201,8 @@ A report also gives any smaller limits that its fix has left.
 - [A restored witness forgot its mount instance](restored-witness-forgets-mount.md)
 - [A drained or removed disk returned to service at another path](retired-disk-returns.md)
 - [A returning disk was erased with a block's only intact copy](returning-disk-erased.md)
+- [After a recovery, an evicted replica served beside members that were rolled back](rolled-back-members-hide-eviction.md)
+- [`key rotate` succeeded while the old master key was still needed](rotation-precedes-stored-keys.md)
 - [A salvage at the first start after an upgrade kept the export](salvage-after-upgrade-keeps-export.md)
 - [A salvage ignored a disk that had not opened](salvage-ignores-unopened-disk.md)
 - [A salvage left the earlier controller serving](salvage-old-controller.md)
