@@ -65,12 +65,12 @@ and at most 560 KiB for a replica. Random reads of every clone then matched.
 A second attempt at full size, with the limit on seeds and at a load average of 100, was stopped after 7.5 minutes. Its first 50 clones were still being rebalanced.
 
 A Linux guest booted under QEMU from two clones of an imported, compressed qcow2 file, through SeaBIOS and SYSLINUX. Each verified a file of 20 MiB on its ext4 root,
-and kept its own count of boots.
+and kept its own count of boots. That passed again on 57c6e66a with the [balancer's fix](bugs/truncated-task-loads.md), over NBD, with clones twice as large as the image.
 
 ## What remains
 
 - A base never leaves a disk while its image or a clone exists.
-- The scrubs and the erasure checks now [share their reads](shared-reads.md). That entry has later figures, and two open problems.
+- The scrubs and the erasure checks now [share their reads](shared-reads.md). That entry has later figures, and an open problem.
 - The limit on seeds is for each base, and the erasure checks after a repair are not limited.
 - A store that was discarded for damage is rebuilt without a seed.
 - A seed can hold a block that every member of its clone has lost. It is then kept like any stale replica, until `volume accept-loss`.

@@ -50,8 +50,21 @@ In the third, a creation took 47 ms, and at most 63, once the base had spread.
 
 ## What remains
 
-- **Reads of all clones at once have become slow.** The third run gave 805 MiB/s for 200 clones and 4,142 for one volume, and the second 1,308 and 2,109. An [earlier commit](golden-images.md#measurements) had 5,284
-  and 4,665. The cause is not confirmed. In a local run the busiest process stayed near one core, which suggests that the light volumes stay on one event loop.
-  **Superseded:** the cause was [a truncation of the tasks' loads](bugs/truncated-task-loads.md), which is fixed.
+- **Reads of all clones at once were slow in these runs.** The third gave 805 MiB/s for 200 clones and 4,142 for one volume, and the second 1,308 and 2,109. An [earlier commit](golden-images.md#measurements) had 5,284
+  and 4,665. The [cause](bugs/truncated-task-loads.md) was in the balancer of the event loops, and is fixed.
 - **A drain can nearly stop on an overloaded machine.** `nice scripts/time-clones drain --size 256M`, at load averages of 50 to 300, exceeded its 600 s once without and once with the shared reads. With 16 checks on a disk
   it took 133 s, in one run. There a batch of moves first took 1 s, and then 13 s or more, after which the manager replaced its targets. That script sets a grace period of 2 s. The cause is not confirmed.
+
+  A later run of that command had the balancer's fix, at a load average of 110 to 160. Its first 50 clones had not spread after 2.5 minutes, so the balancer was not the cause. Five busy replica nodes each made 7,800 to 10,400 reads a second,
+  of 10 to 13 KiB, with a quarter of a core. The controller's and a source's busiest loops waited for a core three times as long as they ran. That size fits a disk's window at its floor, divided among up to 32 checking shards.
+  [Copies under jitter](copies-under-jitter.md) met such reads too.
+
+  `experiments/minimum-scan-size.patch`, on 31df3646, gives each scan a minimum size. Both variants ran once, side by side, with `--size 192M`, while the load average fell from 165 to 90:
+
+  | `MIN_SCAN_BLOCK_COUNT` | First 50 clones spread | The replicas' CPU for that | Drain | The replicas' CPU for that |
+  |---|---|---|---|---|
+  | 0, as in the product | 35 s | 95 s | 3 s | 32 s |
+  | 64 | 28 s | 63 s | 3 s | 24 s |
+
+  Neither collapsed, so this shows a saving of CPU time, and does not confirm the cause. The minimum is not in the product: 32 such scans would queue 8 MiB ahead of a tenant's read, and that cost was not measured.
+  The first variant's final reads did not finish, because the script fails if a reader completes no request within its 100 ms.

@@ -19,10 +19,19 @@ The [smoothing of a shared loop's loads](../light-volumes.md#each-change-by-itse
 experiments/measure_clone_reads.py OLD_EXECUTABLE NEW_EXECUTABLE
 ```
 
-The trials alternated, with 200 clones of 32 MiB, on a 32-core VM that other work kept at a load average of 80 to 105. So the counts of loops decided, and the rates only guide.
-A loop counts as busy if it was on a core or in a run queue for over 80% of the time.
+The trials alternated, with 200 clones of 32 MiB, on a 32-core VM that other work kept busy. So the counts of loops decided, and the rates only guide. The case of 2 GiB was not repeated for this entry.
+The new executable is 57c6e66a with the fix. A loop counts as busy if it was on a core or in a run queue for over 80% of the time.
 
-| Unit | The controller's busy loops | All clones, MiB/s | One volume in the next trial, MiB/s |
-|---|---|---|---|
-| Thousandths | 1, 1 | 379, 178 | 3,864, 1,258 |
-| Millionths | 6, 8 | 704, 1,293 | 1,305, 2,015 |
+| Load average | Unit | The controller's busy loops | All clones, MiB/s | One volume in the next trial, MiB/s |
+|---|---|---|---|---|
+| 80 to 105 | Thousandths | 1, 1 | 379, 178 | 3,864, 1,258 |
+| 80 to 105 | Millionths | 6, 8 | 704, 1,293 | 1,305, 2,015 |
+| About 50 | Thousandths | 1, 1, 3 | 323, 431, 1,172 | 3,369, 4,374, 3,111 |
+| About 50 | Millionths | 8, 14, 10 | 1,700, 4,674, 2,098 | 2,378, 2,867, 2,199 |
+
+- **One volume seemed slower after the fix,** in four of these five pairs and in one of an aborted series (1,670 against 2,878). Eight further pairs of it alone, beside the idle clones and in changing order, gave 561 to 1,391 MiB/s before (mean 1,057)
+  and 679 to 2,159 after (mean 1,199). Those had 25 readers and a load average of 130 to 165, so they could hide a small loss.
+- **The aborted series** ended when the old executable closed the connection of one of 50 readers. Its log was not kept.
+- **The rows `15x2000`, `80k` and `tenants`** of `experiments/measure_event_loops.py` could not be judged. At those load averages, the medians of either version ranged from 4 ms to nearly 1 s.
+  By calculation, a loop with ten tasks now counts at most about two points more load than before.
+- **A turn still counts for at most 2 ms,** on purpose. That is probably why loops that wait long for a core leave some others idle in the table.
