@@ -44,5 +44,5 @@ The same model read each hunk that changes or removes a line of a test, a checke
 | 9491bf2c lets an erasure check use other clones' reads | It changes no expected value. Only reads that began after the check count, so the guarantee holds. |
 | 229659b1 expects a second partition to wait 15 s instead of under 6 s | This follows the fix, and bounds the wait from both sides. A new test keeps the old limit's purpose, for a link that hangs again. |
 | 29073a5f, 9cc9ee93, 516f7ab4 and 57c6e66a adapt tests to new routes and to the node limit of a join token | No expected value changed. |
-| 5c6a7404 decrypts each write for the acknowledgement checker, and encrypts one seed in four | As strict. A write that was not encrypted would not be recognized, and would fail the seed. It uses the product's cipher, which a known-answer test covers. |
+| 049a67b6 decrypts each write for the acknowledgement checker, and encrypts one seed in four | As strict. A write that was not encrypted would not be recognized, and would fail the seed. It uses the product's cipher, which a known-answer test covers. |
 | New fields, parameters and error texts in 3fde7d84, b35d88ca, 519ebdb4 and 2a7845dd | No expected value changed. |
