@@ -49,6 +49,8 @@ class Restarts:
     rebooted: set = dataclasses.field(default_factory=set)
     # Their disks were replaced by an image, with or without a reboot.
     restored: set = dataclasses.field(default_factory=set)
+    # They were killed after a handover had stopped their volumes cleanly, and before any served again.
+    synced: set = dataclasses.field(default_factory=set)
 
 
 class FaultCluster(TemporaryCluster):

@@ -322,7 +322,7 @@ class RecordedVolume:
         start_time, status, members = time.monotonic(), self.get_status(), set(self.list_members())
         request_count = len(self._requested_nodes)
         with self._cluster.record_restarts() as restarts:
-            yield
+            yield restarts
         has_failed = self.has_failed_export()
         controllers = set(self._cluster.controllers if may_serve else [status["controller"]])
         proven_members = members - restarts.rebooted - restarts.restored
@@ -346,6 +346,7 @@ class RecordedVolume:
                 self.accept_loss()
         else:
             must_fail = may_lose and members <= restarts.rebooted and not may_serve
+            must_fail &= not controllers <= restarts.synced
             require_condition(not must_fail, Promise.REPORTED_LOSS, f"no failure of {description}")
 
     def create_snapshot(self, **options):

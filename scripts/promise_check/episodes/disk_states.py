@@ -87,6 +87,8 @@ def interrupt_disk_drain(context):
 @register_episode(Promise.DISK_CHANGES, Promise.LOCAL_DAMAGE)
 def drain_only_intact_disk(context):
     """Drains and erases the disk that has the only intact copy of some blocks of a snapshot."""
+    # `find_blocks` recognizes only plaintext.
+    context.encrypts_volumes = False
     cluster = context.start_cluster(replica_count=4)
     volume = context.create_volume()
     volume.read_snapshot(volume.create_snapshot())

@@ -7,6 +7,7 @@ from harness import HarnessError, report_progress
 
 from ..episode import Context, register_episode
 from ..history import Kind, Operation, Outcome
+from ..mechanisms import is_between_processes
 from ..promises import Promise
 from ..sectors import SECTORS_PER_MIB
 from ..volume import cover_export
@@ -83,8 +84,10 @@ def kill_controller_in_handover(context: Context) -> None:
         for _ in range(5):
             volume.wait_until_healthy()
             cluster.set_disk_faults(cluster.replicas, "--latency", "10ms")
-            with volume.check_loss_report(), cluster.start_handover("controller-1"):
+            with volume.check_loss_report() as restarts, cluster.start_handover("controller-1"):
                 time.sleep(generator.choice(STEP_DURATIONS_S))
                 cluster.kill_nodes("controller-1")
+                if is_between_processes(cluster, "controller-1"):
+                    restarts.synced.add("controller-1")
                 cluster.halt_hosts(*generator.sample(cluster.replicas, generator.randint(1, 3)))
                 cluster.end_faults()

@@ -7,6 +7,7 @@ use pipevol_protocol::{
     BLOCK_SIZE, ChangedRange, Checksum, Content, Epoch, Operation, OperationError, Output,
     Position, Sequence, SnapshotId, View, VolumeId,
 };
+use pipevol_replication::{Direction, XtsContext};
 
 use super::observations::BLOCK_BYTES;
 use super::{CheckResult, CheckerKind, progress};
@@ -83,8 +84,13 @@ impl Simulation {
 
     /// The mutations that have written `data` to the block at `offset`.
     fn count_writes(&mut self, volume: VolumeId, offset: u64, data: &[u8]) -> usize {
-        let observations = &self.cluster.get_checkers().observations;
+        let checkers = self.cluster.get_checkers();
+        let observations = &checkers.observations;
         let (key, block) = observations.locate_block(volume, offset / BLOCK_BYTES);
+        let ciphertext = checkers.data_key.map(|data_key| {
+            XtsContext::new(&data_key, Direction::Encrypt).transform_blocks(key.shard, block, data)
+        });
+        let data = ciphertext.as_deref().unwrap_or(data);
         let last = Position { epoch: Epoch(u64::MAX), sequence: Sequence(u64::MAX) };
         let expected = Some(Content::Data(Checksum::compute(data)));
         let effects = observations.iter_effects(key, Position::default(), last);
