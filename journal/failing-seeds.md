@@ -106,3 +106,11 @@ group's snapshot. A first fix read the id from the metadata instead, but under t
 | 525453365901 | No verification without mismatches | The same: a volume with one copy and lost blocks gains a second replica every 45 s. | Fixed |
 | 525453230784 | An unexplained `EIO` | The [damaged write after a recovery](bugs/damaged-write-after-recovery.md#beside-a-member-that-has-lost-power), beside a member that had lost power. | Fixed in the product |
 | 525453204123 | A false report | The checker did not know that a seeded clone inherits its base's lost marks. | Fixed in the checker, and [narrowed later](second-reading-promises.md#a-seeds-lost-marks) |
+
+## The seeds of 6e04b119
+
+| Seed | Violation | Cause | Outcome |
+|---|---|---|---|
+| 456263540158 | The volumes never settle | A volume with four lost replicas [is not rebuilt on a slow node](bugs/slow-disk-replica-is-dropped.md). | Open |
+| 456263555534 | A timeout | [An assignment that outlasts its fault](#an-assignment-that-outlasts-its-fault), by the trace. During a migration, a write waited for the next write generation, and a fault delayed the assignments by 9.65 s. | A false report. The checker is unchanged. |
+| 456263564873 | A diff lists an unchanged block | That is allowed for a block that was written twice with the same bytes. In an encrypted seed, the checker counted those writes by their plaintext, and found none. | Fixed in the checker |

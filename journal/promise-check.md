@@ -394,4 +394,6 @@ Another model that wrote none of the product's mechanisms [read the last episode
 | A second cut, 1 s after the first had healed, left one copy after 7 s instead of 15 s. | Both cuts shared one wait. A volume that has served in between now [waits again](suspect-controller.md#details). |
 | Four episodes timed out while every node was silent. | The check's proxies read `/proc/net/tcp` for each connection during a partition, and another program had 50,000 sockets. They now ask the kernel for one socket. |
 | `overwrite_repeated_writes` saw connections close seconds after the source's restart. | The check's mistake. The volume had moved by itself, as documented. That is now permitted from the source's kill on. |
+| `kill_controller_in_handover` required a failed export, once in 6e04b119's run. | The check's mistake. The kill came after the old process had synced and stopped, and before the new one served, so nothing was lost. The logs now identify that interval, in which the history must be complete. |
+| `drain_only_intact_disk` found no block to damage. | The check's mistake. It had encrypted that volume. |
 | `follow_export_ids` first required a new id from a forced attach that changes nothing. | The check's mistake. Each of its forced attaches now moves the volume. |

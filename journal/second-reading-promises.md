@@ -44,7 +44,7 @@ The same model read each hunk that changes or removes a line of a test, a checke
 | 9491bf2c lets an erasure check use other clones' reads | It changes no expected value. Only reads that began after the check count, so the guarantee holds. |
 | 229659b1 expects a second partition to wait 15 s instead of under 6 s | This follows the fix, and bounds the wait from both sides. A new test keeps the old limit's purpose, for a link that hangs again. |
 | 29073a5f, 9cc9ee93, 516f7ab4 and 57c6e66a adapt tests to new routes and to the node limit of a join token | No expected value changed. |
-| 049a67b6 decrypts each write for the acknowledgement checker, and encrypts one seed in four | As strict. A write that was not encrypted would not be recognized, and would fail the seed. It uses the product's cipher, which a known-answer test covers. |
+| 049a67b6 decrypts each write for the acknowledgement checker, and encrypts one seed in four | As strict. A write that was not encrypted would not be recognized, and would fail the seed. It uses the product's cipher, which a known-answer test covers. This reading missed that the diff checker still compared plaintext with ciphertext, which gave a [false report](failing-seeds.md#the-seeds-of-6e04b119). |
 | 6e04b119 allows 3,478 batches per second instead of 3,334, and a batch for every 23 writes instead of 30 | **Looser** by what batches of 96 KiB instead of 128 KiB need. The limit on a batch's size falls from 40 writes to 30. |
 | 33406533 expects a volume's own loop to yield without contention too | This reverses an expected value, as the design does. It adds the case of a shared loop. |
 | 31df3646 scales the balancer's loads to millionths | The same values, and a new test for many light tasks |

@@ -27,6 +27,7 @@ All or part of each is a [known issue](../../docs/known-issues.md), or a defect 
 - [A member that reconnects on a saturated network makes writes time out](restarted-member-lags-on-congested-link.md)
 - [A restore during an upgrade from 0.2.0 fails a cleanly stopped export](restore-after-upgrade-fails-export.md)
 - [Writes that saturated the network evicted members down to one copy](saturated-network-evicts-members.md)
+- [A volume with four lost replicas is never rebuilt on a slow node](slow-disk-replica-is-dropped.md)
 - [Equally slow disks evicted members in a takeover, and no rebuild finished](slow-disks-in-takeover.md)
 - [Sustained writes miss the latency target, and have evicted working replicas](sustained-load.md)
 - [On exhausted disks, reads waited behind a write, and a trim evicts members](trim-evicts-full-members.md)
