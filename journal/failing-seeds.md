@@ -27,6 +27,9 @@ commit; a later commit may give the seed another schedule. Models diagnosed them
 | 21bba553 | 20,000 from 516488381896 | 1 | The simulated operator never ran `metadata recover`, because it was waiting for a migration's commit (516488398581). It now runs that first, and then repeats the commit. |
 | A working copy just before 47510e45 | 25,000 from 320110881463 | 1 | A forwarded write beyond the size that the source knew (320110893196), which e84700aa fixes |
 | A working copy of the same time | 3,000 | 1 | A false report (955085386563). The checker let a client that had migrated follow a forced attach to another host. It now ends there, like any client of a Unix socket. This appeared once the simulated hosts had distinct boot ids. |
+| A working copy near 4bca34b4 | 24,778 from 1084241236356 | 0 | |
+| a7c02440 | 7,004 from 171677136344 | 0 | |
+| 6e04b119 | 160,000 from 456263534600 | 7 | [Seven seeds](#the-seeds-of-6e04b119), of which two are false reports |
 
 Two open bugs can still fail a seed: that unreadable write, if a controller also restarts, and the two members with damaged last writes. So can the false report that follows.
 The replays of the six seeds of 643f3c7 and d259a13 show each cause, so none of those verdicts is only probable.
@@ -114,3 +117,7 @@ group's snapshot. A first fix read the id from the metadata instead, but under t
 | 456263540158 | The volumes never settle | A volume with four lost replicas [is not rebuilt on a slow node](bugs/slow-disk-replica-is-dropped.md). | Open |
 | 456263555534 | A timeout | [An assignment that outlasts its fault](#an-assignment-that-outlasts-its-fault), by the trace. During a migration, a write waited for the next write generation, and a fault delayed the assignments by 9.65 s. | A false report. The checker is unchanged. |
 | 456263564873 | A diff lists an unchanged block | That is allowed for a block that was written twice with the same bytes. In an encrypted seed, the checker counted those writes by their plaintext, and found none. | Fixed in the checker |
+| 456263596700 | The volume waits for a salvage | The [two members with damaged last writes](bugs/protected-members-block-takeover.md#what-remains) | Open, as before |
+| 456263665189 | An unexplained `EIO` | A [damaged write after repeated crashes and a recovery](bugs/damaged-write-after-recovery.md#after-repeated-crashes) | Open. It loses that block. |
+| 456263694080 | An unexplained `EIO` | Probably the same. Its outline matches, and its write was not traced. | Open |
+| 456263676511 | A snapshot does not exist | The controller crashed as its last commit for a snapshot group was stored, and older metadata was restored 0.4 s later. The recovery listed no loss, and one volume's snapshot was then not found by its name. | Open. The cause is not known, nor whether its data remains. |

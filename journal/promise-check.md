@@ -397,3 +397,12 @@ Another model that wrote none of the product's mechanisms [read the last episode
 | `kill_controller_in_handover` required a failed export, once in 6e04b119's run. | The check's mistake. The kill came after the old process had synced and stopped, and before the new one served, so nothing was lost. The logs now identify that interval, in which the history must be complete. |
 | `drain_only_intact_disk` found no block to damage. | The check's mistake. It had encrypted that volume. |
 | `follow_export_ids` first required a new id from a forced attach that changes nothing. | The check's mistake. Each of its forced attaches now moves the volume. |
+
+### Runs
+
+| Commit | Run | Result |
+|---|---|---|
+| 6e04b119 | The whole catalog on ext4, with a release build | 202 of 204 episodes passed, with 10,156,562 requests. The other two are above, and passed 10 and 8 repetitions after their corrections. |
+| 6e04b119 | Its ten episodes with clusters of releases 0.1 to 0.5, stopped and crashed | All opened whole, and then ran the main job. |
+| 6e04b119 | `scripts/test-disk-faults --rounds 4 power-loss` | Both loads passed, on ext4 and on xfs. |
+| ecad3dbc | Key rotations, missing keys and scheduled backups, after that commit's changes to the manager | 12 of 12 episodes passed. |

@@ -49,4 +49,5 @@ The same model read each hunk that changes or removes a line of a test, a checke
 | 33406533 expects a volume's own loop to yield without contention too | This reverses an expected value, as the design does. It adds the case of a shared loop. |
 | 31df3646 scales the balancer's loads to millionths | The same values, and a new test for many light tasks |
 | 5c6a7404, e4948ec7, b3a26078 and 6fc58e81 change the set-up or the helpers of tests | No expected value is looser. |
+| 395c37ca builds the guest test's executable with the tests | It changes no check. |
 | New fields, parameters and error texts in 3fde7d84, b35d88ca, 519ebdb4 and 2a7845dd | No expected value changed. |

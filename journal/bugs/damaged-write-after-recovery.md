@@ -66,3 +66,12 @@ as a proof against the other members too.
 
 The read still fails if the controller also restarts during that takeover, or if 0.5.0 served the last epoch. No data is overwritten: a member that has an older version of the block is evicted and kept.
 `second_takeover_after_a_recovery_and_a_power_loss_discards_a_damaged_unacknowledged_write` is expected to fail.
+
+## After repeated crashes
+
+Seed 456263665189 of 6e04b119 reaches the same `EIO` without a power loss. Controllers and replicas crash three times within 2 s, once during a takeover. A bit then flips on one member, in the block of a write that was never acknowledged, and older metadata is restored.
+The first takeover drops that source, as it should, but cannot commit in recovery mode. The takeover after `metadata recover` keeps the source, and writes a lost mark over the other member's previous version.
+
+Seed 456263694080 also ends with a lost mark on every member, after repeated crashes and a recovery. It was not traced to its write.
+
+Why the second takeover decides differently is not known, and no fix was tried. `recovery_after_repeated_crashes_discards_a_damaged_unacknowledged_write` runs that seed, and is expected to fail.
