@@ -119,5 +119,5 @@ group's snapshot. A first fix read the id from the metadata instead, but under t
 | 456263564873 | A diff lists an unchanged block | That is allowed for a block that was written twice with the same bytes. In an encrypted seed, the checker counted those writes by their plaintext, and found none. | Fixed in the checker |
 | 456263596700 | The volume waits for a salvage | The [two members with damaged last writes](bugs/protected-members-block-takeover.md#what-remains) | Open, as before |
 | 456263665189 | An unexplained `EIO` | A [damaged write after repeated crashes and a recovery](bugs/damaged-write-after-recovery.md#after-repeated-crashes) | Open. It loses that block. |
-| 456263694080 | An unexplained `EIO` | Probably the same. Its outline matches, and its write was not traced. | Open |
-| 456263676511 | A snapshot does not exist | The controller crashed as its last commit for a snapshot group was stored, and older metadata was restored 0.4 s later. The recovery listed no loss, and one volume's snapshot was then not found by its name. | Open. The cause is not known, nor whether its data remains. |
+| 456263694080 | An unexplained `EIO` | Perhaps the same. Its outline matches, but two replicas also lost power and a segment, and its write was not traced. | Open |
+| 456263676511 | A snapshot does not exist | The controller crashed as its last commit for a snapshot group was stored, and older metadata was restored 0.4 s later. The recovery listed no loss, and one volume's snapshot was then not found by its name. | Open. The store still had it, and no deletion followed. It is probably listed as `recovered-ID`, which was not confirmed. |
