@@ -29,7 +29,7 @@ commit; a later commit may give the seed another schedule. Models diagnosed them
 | A working copy of the same time | 3,000 | 1 | A false report (955085386563). The checker let a client that had migrated follow a forced attach to another host. It now ends there, like any client of a Unix socket. This appeared once the simulated hosts had distinct boot ids. |
 | A working copy near 4bca34b4 | 24,778 from 1084241236356 | 0 | |
 | a7c02440 | 7,004 from 171677136344 | 0 | |
-| 6e04b119 | 160,000 from 456263534600 | 7 | [Seven seeds](#the-seeds-of-6e04b119), of which two are false reports |
+| 6e04b119 | 200,000 from 456263534600 | 8 | [Eight seeds](#the-seeds-of-6e04b119), of which two are false reports |
 
 Two open bugs can still fail a seed: that unreadable write, if a controller also restarts, and the two members with damaged last writes. So can the false report that follows.
 The replays of the six seeds of 643f3c7 and d259a13 show each cause, so none of those verdicts is only probable.
@@ -117,6 +117,7 @@ group's snapshot. A first fix read the id from the metadata instead, but under t
 | 456263540158 | The volumes never settle | A volume with four lost replicas [is not rebuilt on a slow node](bugs/slow-disk-replica-is-dropped.md). | Open |
 | 456263555534 | A timeout | [An assignment that outlasts its fault](#an-assignment-that-outlasts-its-fault), by the trace. During a migration, a write waited for the next write generation, and a fault delayed the assignments by 9.65 s. | A false report. The checker is unchanged. |
 | 456263564873 | A diff lists an unchanged block | That is allowed for a block that was written twice with the same bytes. In an encrypted seed, the checker counted those writes by their plaintext, and found none. | Fixed in the checker |
+| 456263728089 | The same | It was not replayed. | Unconfirmed |
 | 456263596700 | The volume waits for a salvage | The [two members with damaged last writes](bugs/protected-members-block-takeover.md#what-remains) | Open, as before |
 | 456263665189 | An unexplained `EIO` | A [damaged write after repeated crashes and a recovery](bugs/damaged-write-after-recovery.md#after-repeated-crashes) | Open. It loses that block. |
 | 456263694080 | An unexplained `EIO` | Perhaps the same. Its outline matches, but two replicas also lost power and a segment, and its write was not traced. | Open |
