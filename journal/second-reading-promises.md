@@ -51,3 +51,25 @@ The same model read each hunk that changes or removes a line of a test, a checke
 | 5c6a7404, e4948ec7, b3a26078 and 6fc58e81 change the set-up or the helpers of tests | No expected value is looser. |
 | 395c37ca builds the guest test's executable with the tests | It changes no check. |
 | New fields, parameters and error texts in 3fde7d84, b35d88ca, 519ebdb4 and 2a7845dd | No expected value changed. |
+
+## The reader's own commits
+
+Another model, which wrote none of the product and none of the changes above, read the commits that the previous reader could not judge.
+
+| Change | Verdict | Now |
+|---|---|---|
+| 485c1a3c restarts the nodes of the release episodes one at a time | **Looser.** A manager and a controller were never dead together. It also tolerated a node that did not start, and a node that `spawn_node` had started could exit unnoticed. | They are killed together, and start in a random order. Each must run afterwards, and its exit is a violation. |
+| 8053dc4c lets an export keep serving if the controller's log has `step=Stop` after its last `serving in epoch` | **Looser than needed.** That line marks the start of the step, and is the product's own claim. | The check reads `/proc/PID/auxv`, which changes at `execve`. Only if it has seen that change, and no write that it sent afterwards was acknowledged, may the export keep serving. `hand_over_unsynced_writes` tests the premise: with every sync held, no `execve` may happen. |
+| 8053dc4c encrypts a block before the diff checker counts its writes | As strict. The count was always zero in an encrypted seed. | |
+| 40a19665 narrows the inherited lost marks | Stricter. Its one new allowance is a mark that the base had itself inherited, which a seed does copy. Its test has a case for each rule. | |
+| 2621cb86 kills the manager instead of pausing it, in the test of two damaged members | Stricter. The assertions are the same, and 12 seeds run instead of one. | |
+| 4722ff11, in the model | Stricter. A replaced disk used to excuse any loss, and now does so only if the recovery lists it or a replica has rebooted. | |
+| 4722ff11 expects a listed loss for two more images in `forgotten_joins` | As strict: the comparison is still exact, and the export must still fail. | |
+| 4722ff11 turns two expected failures into tests | Stricter. Both now compare the block's contents. | |
+| 4722ff11 gives `salvage_distrusts_the_boot_id_of_a_writer_from_old_metadata` an unmarked copy instead of a backup | Needed, since the recovery would now fail the export first. Reading cannot show that the test still reaches its rule. | The deliberate bug `trust-boot-id-in-salvage` requires that. |
+| 25f6741b gives each simulated host its own boot id | Stricter, as the shared id had hidden a bug. The forced attach of a Unix socket on another host may now succeed, which the guarantees state, and the TCP case keeps the old requirement. | |
+| 25f6741b drops the assertion of `has_only_unflushed_loss` | As strict for a user. The attach that depends on it must still succeed, and the event must now occur exactly once. | |
+| 47510e45 lets the simulated operator run `metadata recover` before a waiting migration commit | No allowance: the commit is repeated and must complete. A real operator has a second terminal. | |
+| 47510e45 adds episodes, and splits the saturating load's helpers | Stricter. Its unchecked second cut has been checked since 229659b1. | |
+
+`scripts/check-mutations` had stopped with an error since f63ecbba, which rewrote the line that one of its patterns names. So no later deliberate bug was tried. `scripts/test` now checks the patterns.

@@ -7,6 +7,7 @@ import itertools
 import os
 import signal
 import tempfile
+import time
 import tomllib
 from pathlib import Path
 
@@ -49,8 +50,10 @@ class Restarts:
     rebooted: set = dataclasses.field(default_factory=set)
     # Their disks were replaced by an image, with or without a reboot.
     restored: set = dataclasses.field(default_factory=set)
-    # They were killed after a handover had stopped their volumes cleanly, and before any served again.
-    synced: set = dataclasses.field(default_factory=set)
+    # By controller, a time at which the check saw that a handover had replaced its executable image.
+    replacement_times: dict = dataclasses.field(default_factory=dict)
+    # Of the last reboot.
+    reboot_time: float = 0
 
 
 class FaultCluster(TemporaryCluster):
@@ -110,6 +113,10 @@ class FaultCluster(TemporaryCluster):
     def create_scratch_directory(self):
         return Path(tempfile.mkdtemp(dir=self._scratch_directory))
 
+    def list_directories(self):
+        """Returns those that hold the nodes' files, the disk images, the backups and etcd's data."""
+        return self.directory, self.witness_directory, self._scratch_directory
+
     def get_witness_directory(self, node):
         """Returns the directory that holds a replica's witnesses and staging ring."""
         return self.witness_directory / node
@@ -144,8 +151,11 @@ class FaultCluster(TemporaryCluster):
         """Starts one node during other faults, which can prevent its registration."""
         report_progress(f"start {name}")
         arguments = "up", "--data-dir", self.directory, "--detach", "--only", name
-        with BackgroundCommand([self.get_node_binary(name), *arguments]) as command:
-            command.wait_for_output(timeout_s)
+        try:
+            with BackgroundCommand([self.get_node_binary(name), *arguments]) as command:
+                command.wait_for_output(timeout_s)
+        finally:
+            self._started_nodes.update(filter(self.get_pid, [name]))
 
     def start_handover(self, name):
         """Returns the running command. It needs no manager."""
@@ -153,6 +163,10 @@ class FaultCluster(TemporaryCluster):
         config_path = self.directory / "nodes" / name / "config.toml"
         arguments = "controller", "--config", config_path, "--restart-process", self.get_pid(name)
         return BackgroundCommand([self.get_node_binary(name), *arguments])
+
+    def read_image_id(self, name):
+        """Returns addresses that the kernel randomizes at each `execve`, which keeps the process id."""
+        return Path(f"/proc/{self.get_pid(name)}/auxv").read_bytes()
 
     def upgrade_nodes(self, *names):
         """Takes effect at each node's next start."""
@@ -199,6 +213,7 @@ class FaultCluster(TemporaryCluster):
         report_progress(f"reboot {' '.join(sorted(rebooted_nodes))}")
         for restarts in self._restart_records:
             restarts.rebooted |= rebooted_nodes
+            restarts.reboot_time = time.monotonic()
         for name in rebooted_nodes:
             disks.clear_directory(self.get_witness_directory(name))
             if name in self.controllers:

@@ -54,6 +54,7 @@ def parse_options():
     add_option(parser, "--data-dir", parse_directory, "/dev/shm", "where clusters store their data")
     output_directory = TARGET_DIRECTORY / "check-promises"
     add_option(parser, "--output-dir", Path, output_directory, "for the logs of failed episodes")
+    parser.add_argument("--encrypt", action="store_true", help="in every episode that can, not 1 in 4")
     parser.add_argument("--keep-logs", action="store_true", help="also those of passed episodes")
     return parser.parse_args()
 

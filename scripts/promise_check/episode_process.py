@@ -28,7 +28,8 @@ def run_episode(options, name, seed, output_directory):
     report_progress(f"Unix time is monotonic time + {time.time() - time.monotonic():.6f}")
     with Context(options, seed, output_directory) as context:
         try:
-            context.encrypts_volumes = EPISODES[name].may_encrypt() and seed % 4 == 0
+            is_selected = options.encrypt or seed % 4 == 0
+            context.encrypts_volumes = EPISODES[name].may_encrypt() and is_selected
             EPISODES[name].function(context)
             run_final_checks(context)
         except Violation as violation:

@@ -4,6 +4,7 @@ from harness import HarnessError, report_progress
 
 from .diff_checker import check_snapshot_diffs
 from .history_checker import check_equal_images
+from .leak_checker import require_no_leak
 from .promises import Promise, Violation
 
 
@@ -20,6 +21,8 @@ def run_final_checks(context):
             volume.run_command("verify")
         except HarnessError as error:
             raise Violation(Promise.IDENTICAL, str(error)) from None
+    if context.encrypts_volumes and volumes:
+        require_no_leak(context)
     for volume in volumes:
         volume.wait_until_healthy()
         members[volume] = volume.list_members()

@@ -23,12 +23,6 @@ LOG_TEXTS = {
 }
 
 
-def is_between_processes(cluster: FaultCluster, name: str) -> bool:
-    """Whether a handover has stopped the node's volumes cleanly, and none has served since."""
-    log = (cluster.directory / "nodes" / name / "log").read_text(errors="replace")
-    return log.rfind("step=Stop") > log.rfind("serving in epoch")
-
-
 def count_logged_mechanisms(cluster: FaultCluster) -> collections.Counter[str]:
     # A manager repeats the events of the other nodes.
     paths = [

@@ -346,7 +346,9 @@ class RecordedVolume:
                 self.accept_loss()
         else:
             must_fail = may_lose and members <= restarts.rebooted and not may_serve
-            must_fail &= not controllers <= restarts.synced
+            # A handover syncs every write, so only one that the new process has acknowledged is at risk.
+            if replacement_time := restarts.replacement_times.get(status["controller"]):
+                must_fail &= self._has_mutation_between(replacement_time, restarts.reboot_time)
             require_condition(not must_fail, Promise.REPORTED_LOSS, f"no failure of {description}")
 
     def create_snapshot(self, **options):
@@ -397,6 +399,15 @@ class RecordedVolume:
         for history in self.histories:
             yield from history_checker.find_data_violations(history)
             yield from history_checker.find_reply_violations(history.operations, self._exemptions)
+
+    def _has_mutation_between(self, start_time, end_time):
+        """Whether one was sent in that interval, and was also acknowledged in it."""
+        return any(
+            item.kind in MUTATION_KINDS
+            and item.outcome is Outcome.OK
+            and start_time < item.start < item.end < end_time
+            for item in self.histories[-1].operations
+        )
 
     def _connect(self, uri, operations, is_structured=False):
         connection = NbdConnection(uri, operations, self._get_reply_timeout_s, is_structured)

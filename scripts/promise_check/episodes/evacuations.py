@@ -10,7 +10,7 @@ from ..history import Kind, Outcome
 from ..promises import Promise, require_condition
 from ..volume import RecordedVolume
 from .disk_states import GRACE_PERIOD_KEY
-from .random_faults import restart_node
+from .random_faults import restart_nodes
 from .repair_owners import wait_for_repair
 
 SOURCE = "controller-1"
@@ -31,7 +31,7 @@ def interrupt_evacuation(context: Context) -> None:
         node = generator.choice(
             [name for name in cluster.managers + cluster.controllers if name != SOURCE]
         )
-        restart_node(context, node)
+        restart_nodes(context, node)
         try:
             command.wait_for_output()
         except HarnessError as error:

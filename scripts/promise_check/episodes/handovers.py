@@ -7,8 +7,7 @@ from harness import HarnessError, report_progress
 
 from ..episode import Context, register_episode
 from ..history import Kind, Operation, Outcome
-from ..mechanisms import is_between_processes
-from ..promises import Promise
+from ..promises import Promise, require_condition
 from ..sectors import SECTORS_PER_MIB
 from ..volume import cover_export
 
@@ -75,6 +74,29 @@ def fail_other_nodes_in_handover(context: Context) -> None:
                     report_progress(str(error))
 
 
+def wait_for_replacement(context: Context, old_image_id: bytes, timeout_s: float) -> float | None:
+    """Returns the time at which controller-1 was first seen with another executable image."""
+    deadline = time.monotonic() + timeout_s
+    while context.cluster.read_image_id("controller-1") == old_image_id:
+        if time.monotonic() >= deadline:
+            return None
+        time.sleep(0.001)
+    return time.monotonic()
+
+
+def kill_during_handover(context: Context, old_image_id: bytes) -> float | None:
+    """Kills controller-1 at some step, or just after its `execve`. Returns the time of that, if any."""
+    cluster, generator = context.cluster, context.generator
+    timeout_s = generator.choice((*STEP_DURATIONS_S, 5, 5, 5))
+    if replacement_time := wait_for_replacement(context, old_image_id, timeout_s):
+        time.sleep(generator.choice((0, 0.005, 0.02, 0.05, 0.1, 0.3)))
+        context.count_mechanism("kill after the execve of a handover")
+    cluster.pause_nodes("controller-1")
+    replacement_time = replacement_time or wait_for_replacement(context, old_image_id, 0)
+    cluster.kill_nodes("controller-1")
+    return replacement_time
+
+
 @register_episode(Promise.HANDOVER, Promise.REPORTED_LOSS, weight=2)
 def kill_controller_in_handover(context: Context) -> None:
     """Kills the old or the new process at some step, and reboots replicas. A loss must fail the export."""
@@ -84,10 +106,24 @@ def kill_controller_in_handover(context: Context) -> None:
         for _ in range(5):
             volume.wait_until_healthy()
             cluster.set_disk_faults(cluster.replicas, "--latency", "10ms")
+            image_id = cluster.read_image_id("controller-1")
             with volume.check_loss_report() as restarts, cluster.start_handover("controller-1"):
-                time.sleep(generator.choice(STEP_DURATIONS_S))
-                cluster.kill_nodes("controller-1")
-                if is_between_processes(cluster, "controller-1"):
-                    restarts.synced.add("controller-1")
-                cluster.halt_hosts(*generator.sample(cluster.replicas, generator.randint(1, 3)))
+                restarts.replacement_times["controller-1"] = kill_during_handover(context, image_id)
+                cluster.halt_hosts(*generator.sample(cluster.replicas, generator.choice((1, 2, 3, 3))))
                 cluster.end_faults()
+
+
+@register_episode(Promise.HANDOVER, Promise.REPORTED_LOSS)
+def hand_over_unsynced_writes(context: Context) -> None:
+    """Holds every sync. The old process must stay, and a power loss must then fail the export."""
+    cluster = context.start_cluster()
+    volume = context.create_volume()
+    image_id = cluster.read_image_id("controller-1")
+    with volume.check_loss_report():
+        with cluster.cut_power_after(cluster.replicas, context.generator):
+            require_condition(volume.probe_blocks(Kind.WRITE), Promise.NO_ERROR, "no write succeeded")
+            with cluster.start_handover("controller-1"):
+                is_replaced = wait_for_replacement(context, image_id, 3)
+                require_condition(not is_replaced, Promise.HANDOVER, "execve with unsynced writes")
+                cluster.kill_nodes("controller-1")
+        cluster.start_nodes()

@@ -54,7 +54,7 @@ class FaultMixer:
         self._generator.choice((self._cluster.kill_nodes, halt_hosts))(self._select_node())
 
     def _restart_node(self):
-        restart_node(self._context, self._select_node())
+        restart_nodes(self._context, self._select_node())
 
     def _pause_node(self):
         self._cluster.pause_nodes(self._select_node())
@@ -115,11 +115,12 @@ def tolerate_command_failure():
         report_progress(str(error))
 
 
-def restart_node(context: Context, node: str) -> None:
-    """Kills and starts it during other faults, which can keep `pipevol up` from returning."""
-    context.cluster.kill_nodes(node)
-    with tolerate_command_failure():
-        context.cluster.spawn_node(node, COMMAND_TIMEOUT_S)
+def restart_nodes(context: Context, *nodes: str) -> None:
+    """Kills them together, and starts them in order. Other faults can keep `pipevol up` from returning."""
+    context.cluster.kill_nodes(*nodes)
+    for node in nodes:
+        with tolerate_command_failure():
+            context.cluster.spawn_node(node, COMMAND_TIMEOUT_S)
 
 
 def inject_process_fault(context: Context) -> None:

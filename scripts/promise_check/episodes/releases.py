@@ -11,7 +11,7 @@ from ..promises import Promise, Violation, require_condition
 from ..sectors import get_block_sectors
 from ..volume import RecordedVolume
 from .metadata import copy_metadata, recover_with_all_nodes
-from .random_faults import inject_process_fault, restart_node
+from .random_faults import inject_process_fault, restart_nodes
 
 OLD_NODE, NEW_NODE = "controller-1", "controller-2"
 
@@ -37,8 +37,11 @@ def attach_export(context: Context, volume: RecordedVolume, node: str, **body: o
 
 
 def restart_random_nodes(context: Context, nodes: list[str]) -> None:
-    for node in context.draw_subset(nodes):
-        restart_node(context, node)
+    """Crashes all of them together, or a random subset. Each must run again afterwards."""
+    killed_nodes = nodes if context.draw_boolean(0.3) else context.draw_subset(nodes)
+    restart_nodes(context, *context.shuffle_items(killed_nodes))
+    for node in killed_nodes:
+        require_condition(context.cluster.get_pid(node), Promise.RECOVERY, f"{node} did not start")
 
 
 @register_episode(Promise.RELEASE, Promise.FENCED_WRITES, weight=3)
