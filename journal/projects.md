@@ -45,10 +45,16 @@ A join token admitted any number of nodes until it expired, and it is typed into
 Counting needs state. A new kind of record would need feature level 6, which a new cluster does not have before its first nodes join. The audit events already record each creation and each join, atomically, and are indexed by
 request id. So the token has a random id, and its uses are the events under that id. The log forgets its oldest event first, which is the creation, so a token ends before any of its uses is forgotten.
 
+## The audit's retention
+
+All projects first shared the 10,000 audit events. One tenant could then displace the others' events, and with them their idempotency keys and every join token.
+
+| Option | Why not |
+|---|---|
+| Remove an event of the project that has the most | With 1,000 projects each keeps ten events, so a busy tenant's concurrent requests lose their idempotency keys. |
+| A limit for each project, and no other | The events of deleted projects stay for ever. |
+| **1,000 for each project, and 30,000 for all projects, oldest first** | Chosen. It takes more than 30 projects to displace an event. Administrators and join tokens have their own 10,000. |
+
 ## What remains
 
-A review found these, and they are not fixed.
-
-- All projects share the 10,000 audit events, so one tenant can displace the others' events and the join tokens. A limit for each project would fix both.
-- The fleet page fetches one page of a project's volumes, and an image's `clone_count` does not depend on the caller's project.
-- A project's `encrypt` setting is only in the metadata. After a loss of that, new volumes of the default project are unencrypted until it is set again.
+A project's `encrypt` setting is only in the metadata. After a loss of that, new volumes of the default project are unencrypted until it is set again. The manual says so where it describes the recovery.

@@ -1,6 +1,6 @@
 //! The bounded, persistent history of the cluster.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 use std::time::Instant;
 
@@ -9,15 +9,40 @@ use pipevol_api::{Event, EventKind, EventQuery, MAX_PAGE_LENGTH, get_project, ge
 use super::cluster::Cluster;
 use super::write_queue::WriteQueue;
 
-/// Audit events and other events are each kept up to this count, so that the events of a large
-/// failure cannot displace the audit trail.
-const MAX_RETAINED_EVENTS: usize = 10_000;
+/// A set of events with its own limit, so that neither a large failure nor one project's requests
+/// displace the audit events of anybody else.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+enum RetentionClass {
+    Diagnostic,
+    ClusterAudit,
+    ProjectAudit(String),
+    AllProjectsAudit,
+}
+
+impl RetentionClass {
+    fn list_classes(event: &Event) -> Vec<Self> {
+        match (event.kind, find_token_project(event)) {
+            (EventKind::Audit, Some(project)) => {
+                vec![Self::ProjectAudit(project.into()), Self::AllProjectsAudit]
+            }
+            (EventKind::Audit, None) => vec![Self::ClusterAudit],
+            _ => vec![Self::Diagnostic],
+        }
+    }
+
+    fn get_max_event_count(&self) -> usize {
+        match self {
+            Self::Diagnostic | Self::ClusterAudit => 10_000,
+            Self::ProjectAudit(_) => 1_000,
+            Self::AllProjectsAudit => 30_000,
+        }
+    }
+}
 
 #[derive(Default)]
 pub struct EventLog {
     events: BTreeMap<u64, Event>,
-    audit_ids: VecDeque<u64>,
-    other_ids: VecDeque<u64>,
+    ids_by_class: BTreeMap<RetentionClass, BTreeSet<u64>>,
     /// The id of each audit event, by request id. An audit event is stored atomically with
     /// its request's effect, so any later leader recognizes a repeated request.
     executed_requests: BTreeMap<String, u64>,
@@ -61,18 +86,18 @@ impl EventLog {
         if let Some(request_id) = &event.request_id {
             self.executed_requests.insert(request_id.clone(), event.id);
         }
-        self.get_ids_mut(event.kind).push_back(event.id);
+        for class in RetentionClass::list_classes(&event) {
+            self.ids_by_class.entry(class).or_default().insert(event.id);
+        }
         self.events.insert(event.id, event);
     }
 
     pub fn append_event(&mut self, event: Event, write_queue: &mut WriteQueue) {
-        let ids = self.get_ids_mut(event.kind);
-        if ids.len() >= MAX_RETAINED_EVENTS
-            && let Some(oldest) = ids.pop_front().and_then(|id| self.events.remove(&id))
-        {
-            write_queue.delete_record(&oldest);
-            if let Some(request_id) = oldest.request_id {
-                self.executed_requests.remove(&request_id);
+        for class in RetentionClass::list_classes(&event) {
+            let ids = self.ids_by_class.get(&class);
+            let full_ids = ids.filter(|ids| ids.len() >= class.get_max_event_count());
+            if let Some(&oldest_id) = full_ids.and_then(BTreeSet::first) {
+                self.remove_event(oldest_id, write_queue);
             }
         }
         let Event { volume, node, actor, message, .. } = &event;
@@ -102,17 +127,32 @@ impl EventLog {
         newest
     }
 
-    fn get_ids_mut(&mut self, kind: EventKind) -> &mut VecDeque<u64> {
-        if kind == EventKind::Audit { &mut self.audit_ids } else { &mut self.other_ids }
+    fn remove_event(&mut self, id: u64, write_queue: &mut WriteQueue) {
+        let event = self.events.remove(&id).expect("each id of a class has an event");
+        write_queue.delete_record(&event);
+        for class in RetentionClass::list_classes(&event) {
+            let ids = self.ids_by_class.get_mut(&class).expect("each event's class has its id");
+            ids.remove(&id);
+            if ids.is_empty() {
+                self.ids_by_class.remove(&class);
+            }
+        }
+        if let Some(request_id) = event.request_id {
+            self.executed_requests.remove(&request_id);
+        }
     }
+}
+
+/// The actor of a token for all projects states the project `*`.
+fn find_token_project(event: &Event) -> Option<&str> {
+    let token_name = event.actor.as_ref()?.strip_prefix("token ")?;
+    pipevol_api::find_stated_project(token_name).filter(|project| *project != "*")
 }
 
 /// An administrator's request can name several projects, so a project has only the audit events of its tokens.
 fn belongs_to_project(event: &Event, project: &str) -> bool {
-    match &event.actor {
-        Some(actor) => {
-            actor.strip_prefix("token ").and_then(pipevol_api::find_stated_project) == Some(project)
-        }
+    match event.actor {
+        Some(_) => find_token_project(event) == Some(project),
         None => event.volume.as_deref().map(get_project) == Some(project),
     }
 }

@@ -40,6 +40,38 @@ fn join_token_admits_its_count_of_nodes_across_leaders_and_ends_with_its_audit_e
 }
 
 #[test]
+fn requests_of_one_project_end_no_join_token_and_displace_no_other_audit_event() {
+    let mut fleet = Fleet::new(1, 1, 1);
+    let claims = create_join_token(&mut fleet, JoinScope::NewNodes, 1);
+    let record_events = |fleet: &mut Fleet, project: &str, count: usize| {
+        for _ in 0..count {
+            let actor = format!("token {project}:ci from ::1");
+            fleet.manager.record_audit_event(fleet.now, actor, String::new());
+        }
+        fleet.store_writes();
+    };
+    let count_events = |fleet: &Fleet, project: &str| {
+        let query = EventQuery { project: Some(project.into()), ..Default::default() };
+        fleet.manager.list_events(&query).len()
+    };
+    let count_records =
+        |fleet: &Fleet| fleet.records.keys().filter(|key| key.starts_with("events/")).count();
+    record_events(&mut fleet, "quiet", 3);
+    let initial_count = count_records(&fleet);
+    record_events(&mut fleet, "busy", 31_000);
+    assert_eq!((count_events(&fleet, "quiet"), count_records(&fleet)), (3, initial_count + 1_000));
+
+    // The projects together have a limit too, also under a new leader.
+    fleet.restart_manager();
+    fleet.store_writes();
+    let other_count = count_records(&fleet) - 1_003;
+    (0..30).for_each(|index| record_events(&mut fleet, &format!("p{index}"), 1_000));
+    assert_eq!((count_events(&fleet, "busy"), count_records(&fleet)), (0, other_count + 30_000));
+    let request = JoinRequest { role: NodeRole::Replica, name: "a".into(), tls_names: Vec::new() };
+    fleet.manager.admit_node(fleet.now, "test".into(), &claims, &request).unwrap();
+}
+
+#[test]
 fn replaced_credential_is_revoked_once_its_successor_registers() {
     let mut fleet = Fleet::new(1, 1, 1);
     let old_identity = fleet.nodes["r0"].identity.clone();
