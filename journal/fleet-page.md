@@ -23,3 +23,18 @@ growing is cleared after half a window. The cluster's rate sums the halves befor
 
 The first run with 400 servers shared its 32 cores with several compilers, at a lower priority and without `--control-cores`. The load reached 1,400, the manager missed even its own heartbeats, and most nodes counted as down.
 The page drew that state, but the run gives no times, and it was stopped after the cluster had not recovered for three minutes.
+
+On an idle 32-core VM, commit f9d8bb5 ran 400 servers and 6,000 volumes at the default rate, with `--control-cores 6` and only the phases `page` and `read-back`. No request failed.
+
+| View | Seconds until it showed its answer |
+|---|---|
+| The healthy fleet | 0.28 |
+| A slow volume | 0.08 |
+| A slow node | 0.06 |
+| A lost rack, with 1,812 degraded volumes | 0.34 |
+
+The screenshots showed two faults that the test's assertions had passed.
+
+- **The page blamed a disk on noise.** It named a replica whose syncs took 31.7 ms against 18.4 ms, before the injected 50 ms could have shown. Replicas within a factor of two now count as equally slow,
+  and the test waits for a delay of at least the injected one.
+- A slow disk's row said `healthy`, below the warning that it was slow.

@@ -77,7 +77,7 @@ def use_fleet_page(fleet: Fleet, metrics: dict[str, float]) -> None:
             set_latency(fleet, slow_node, LOW_LATENCY_US)
             finding = f"The replica on {slow_node} takes up to"
             path = f"/v1/volumes/{BUSY_VOLUME}/history"
-            wait_for_response(fleet, path, lambda body: finding in body["finding"])
+            wait_for_response(fleet, path, lambda body: is_injected_delay(body["finding"], finding))
             visitor.submit_form("volume", BUSY_VOLUME, "slow_volume", finding)
             visitor.expect_text("its disk is slow")
             set_latency(fleet, slow_node, HIGH_LATENCY_US)
@@ -98,6 +98,13 @@ def use_fleet_page(fleet: Fleet, metrics: dict[str, float]) -> None:
             fleet.restart_processes(*rack)
         check_visit(visitor, origin)
     fleet.wait_until_healthy()
+
+
+def is_injected_delay(finding: str, prefix: str) -> bool:
+    """A busy machine can make that replica the slowest before the injected latency shows."""
+    if not finding.startswith(prefix):
+        return False
+    return 1000 * float(finding.removeprefix(prefix).split()[0]) >= LOW_LATENCY_US
 
 
 def check_visit(visitor: Visitor, origin: str) -> None:

@@ -35,9 +35,11 @@ pub fn explain_latency(controller: &str, stages: &[StageInfo]) -> String {
             "Nothing is slow: every replica answers 99% of the requests within {delay}."
         );
     }
-    let others = round_trips.filter(|info| info.stage == *stage && info.node != *node);
-    let others_us = others.map(|info| info.latency.p99_us).max().unwrap_or(0);
-    if 2 * others_us > delay_us && 2 * controller_us > delay_us {
+    // Replicas within a factor of two of the slowest count as equally slow.
+    let (slow_replicas, fast_replicas): (Vec<_>, Vec<_>) = round_trips
+        .filter(|info| info.stage == *stage)
+        .partition(|info| 2 * info.latency.p99_us > delay_us);
+    if slow_replicas.len() > 1 && 2 * controller_us > delay_us {
         return format!(
             "Its controller on {controller} lacks CPU time: its event loops are up to {} late.",
             format_delay(controller_us)
@@ -53,10 +55,23 @@ pub fn explain_latency(controller: &str, stages: &[StageInfo]) -> String {
         .iter()
         .find(|(kinds, _)| 2 * get_p99(node, kinds) > delay_us)
         .map_or("no stage explains that", |cause| cause.1);
-    let (operation, others) =
-        (if *stage == SyncRoundTrip { "syncs" } else { "writes" }, format_delay(others_us));
+    let operation = if *stage == SyncRoundTrip { "syncs" } else { "writes" };
+    let comparison = fast_replicas
+        .iter()
+        .map(|info| info.latency.p99_us)
+        .max()
+        .map_or(String::new(), |others_us| {
+            format!(", against {} for the others", format_delay(others_us))
+        });
+    if let [_] = slow_replicas[..] {
+        return format!(
+            "The replica on {node} takes up to {delay} for {operation}{comparison}: {cause}."
+        );
+    }
+    let nodes = Vec::from_iter(slow_replicas.iter().map(|info| info.node.as_str())).join(", ");
     format!(
-        "The replica on {node} takes up to {delay} for {operation}, against {others} for the others: {cause}."
+        "The replicas on {nodes} are about equally slow, at up to {delay} for {operation}{comparison}. \
+         The slowest is on {node}: {cause}."
     )
 }
 
@@ -82,6 +97,11 @@ mod tests {
             (&slow, &[("c", Admission, 30_000)], "limits"),
             (&slow, &[("b", SyncRoundTrip, 18_000), ("c", LoopLag, 15_000)], "controller on c"),
             (&slow, &[("c", LoopLag, 15_000)], "no stage"),
+            (
+                &slow[..1],
+                &[("b", SyncRoundTrip, 12_000), ("a", ReplicaSync, 19_000)],
+                "on a, b are about equally slow, at up to 20.0 ms for syncs. The slowest is on a: its disk",
+            ),
         ] {
             let stages =
                 Vec::from_iter(common.iter().chain(stages).map(|&(node, stage, p99_us)| {

@@ -113,10 +113,12 @@ export async function loadNodeView(fetchJson, name) {
     ["state", createState(node.state)], ["role", node.role], ["host", node.host], ["rack", node.rack ?? "none"],
     ["volumes", formatCount(node.volume_count)], ["version", node.version ?? "unknown"],
   ]);
-  const slowness = status.slow.filter((slow) => slow.node === name).map((slow) => `${slow.disk ?? "It"} is slow: ${slow.reason}`);
+  const slowParts = status.slow.filter((slow) => slow.node === name);
+  const slowness = slowParts.map((slow) => `${slow.disk ?? "It"} is slow: ${slow.reason}`);
+  const getDiskState = (disk) => (disk.state === "healthy" && slowParts.some((slow) => slow.disk === disk.path) ? "slow" : disk.state);
   const warnings = [node.refusal ?? [], slowness].flat().map((text) => createElement("p", { class: "warning" }, text));
   const disks = node.disks.map((disk) => [
-    disk.path, createState(disk.state), `${formatFill(disk)} of ${formatSize(disk.capacity_bytes)}`, createForecast(disk), formatCount(disk.replica_count), disk.reason ?? "",
+    disk.path, createState(getDiskState(disk)), `${formatFill(disk)} of ${formatSize(disk.capacity_bytes)}`, createForecast(disk), formatCount(disk.replica_count), disk.reason ?? "",
   ]);
   const table = createTable(["Path", "State", "Used", "Until full", "Replicas", "Reason"], disks, "It has none.");
   return [createSection(`Node ${node.name}`, true, figures, warnings), createSection("Disks", true, table), createEventSection(events)];

@@ -13,12 +13,18 @@ const [main, search, signIn, signOut, errorNote, updatedNote] = ["main", "#searc
 let refreshCount = 0;
 let refreshTimer;
 
-async function fetchJson(path, parameters = {}) {
+async function fetchResponse(path, parameters) {
   const headers = { Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}` };
   const response = await fetch(`/v1/${path}?${new URLSearchParams(parameters)}`, { headers, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
   const body = await response.json();
   if (response.status !== 200) throw Object.assign(new Error(body.message), { code: body.code });
-  return body;
+  return { body, nextCursor: response.headers.get("Pipevol-Next-After") };
+}
+
+/** Returns every page of a list, unless `parameters` has a limit. */
+async function fetchJson(path, parameters = {}) {
+  const { body, nextCursor } = await fetchResponse(path, parameters);
+  return nextCursor === null || parameters.limit ? body : body.concat(await fetchJson(path, { ...parameters, after: nextCursor }));
 }
 
 function loadView() {

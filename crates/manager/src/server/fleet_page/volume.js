@@ -74,6 +74,7 @@ export async function loadVolumeView(fetchJson, name) {
 export async function loadProjectView(fetchJson) {
   const [[{ name, usage }], volumes] = await Promise.all([fetchJson("projects"), fetchJson("volumes")]);
   const figures = createFigures([["volumes and images", formatCount(usage.volume_count)], ["provisioned", formatSize(usage.size_bytes)], ["snapshots", formatCount(usage.snapshot_count)]]);
+  volumes.sort((first, second) => (first.state === "healthy") - (second.state === "healthy"));
   const rows = volumes.map((volume) => [createLink("volume", volume.name), createState(volume.state), formatSize(volume.size_bytes), volume.reason ?? ""]);
   return [createSection(`Project ${name}`, true, figures), createSection("Volumes", true, createTable(["Name", "State", "Size", "Reason"], rows, "It has none."))];
 }
