@@ -24,7 +24,7 @@ pub struct ImageInfo {
     pub state: VolumeState,
     /// Why the image is not healthy, and what to do.
     pub reason: Option<String>,
-    /// The volumes that were created from it and still exist.
+    /// The volumes that were created from it and still exist. A request for one project counts only those of that project.
     pub clone_count: usize,
     /// The disks that have a complete copy.
     pub disk_count: usize,

@@ -238,8 +238,8 @@ impl Manager {
         Ok(NodeIdentity { role: record.role, name: name.into(), serial: record.serial })
     }
 
-    pub fn get_image(&self, name: &str) -> Result<ImageInfo, ApiError> {
-        images::get_image(&self.cluster, name)
+    pub fn get_image(&self, name: &str, project: Option<&str>) -> Result<ImageInfo, ApiError> {
+        images::get_image(&self.cluster, name, project)
     }
 
     pub fn list_images(&self, query: &PageQuery) -> Page<ImageInfo> {

@@ -291,7 +291,7 @@ fn add_image_routes(router: &mut DocumentedRouter) {
         Ok(read.rules.list_base_volumes(&read.get_query()?))
     });
     router.add_read("getImage", "GET /v1/images/{image}", |read: Read<NoInput>| {
-        read.rules.get_image(&read.names.image)
+        read.rules.get_image(&read.names.image, read.scope.project.as_deref())
     });
     router.add_command::<_, ImageInfo>("createImage", "POST /v1/images", |_, request| {
         let CreateImageRequest { name, volume, snapshot } = request;

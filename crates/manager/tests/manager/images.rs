@@ -226,7 +226,7 @@ fn recovery_from_empty_metadata_restores_an_image_unless_it_was_deleted() {
         fleet.run_seconds(20);
         assert_eq!(fleet.count_all_stores(), 6);
         assert_eq!(fleet.clone_image("second", |_| {}).is_err(), is_deleted);
-        let clone_count = fleet.manager.get_image(IMAGE).ok().map(|image| image.clone_count);
+        let clone_count = fleet.manager.get_image(IMAGE, None).ok().map(|image| image.clone_count);
         assert_eq!(clone_count, (!is_deleted).then_some(2));
     }
 }

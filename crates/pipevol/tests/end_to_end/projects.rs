@@ -316,6 +316,21 @@ fn administrator_reaches_by_a_short_name_only_the_volumes_that_it_has_named() {
 }
 
 #[test]
+fn token_counts_only_the_clones_of_its_project() {
+    let cluster = TestCluster::start();
+    let tenant = Tenant::create(&cluster, "acme");
+    tenant.run_command("volume create source --size 1M");
+    tenant.run_command("snapshot create source@old");
+    tenant.run_command("image create golden source@old");
+    tenant.run_command("volume create own --image golden");
+    cluster.run_command("volume create other --image acme:golden");
+    assert_eq!(tenant.build_command("image list").expect_json()[0]["clone_count"], 1);
+    let (_, image) = send_request(&cluster, &tenant.token, "GET /v1/images/golden", "", "");
+    assert_eq!(serde_json::from_str::<Value>(&image).unwrap()["clone_count"], 1);
+    assert_eq!(cluster.build_command("image list").expect_json()[0]["clone_count"], 2);
+}
+
+#[test]
 fn quota_bounds_every_way_to_grow_even_under_concurrent_requests() {
     let cluster = TestCluster::start();
     let tenant = Tenant::create(&cluster, "acme");

@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use pipevol_api::{
     ApiError, CreateVolumeRequest, DEFAULT_REPLICA_COUNT, ErrorCode, ImageInfo, PageQuery,
-    validate_full_name,
+    get_project, validate_full_name,
 };
 use pipevol_protocol::{BaseId, FeatureLevel, SnapshotIdentity, VolumeId, VolumeState};
 use serde::Serialize;
@@ -63,7 +63,7 @@ pub fn get_image_outcome(
             volumes::get_creation_outcome(cluster, now, &volume.record.name)?;
         }
     }
-    get_image(cluster, name).map(Outcome::Image)
+    get_image(cluster, name, Some(get_project(name))).map(Outcome::Image)
 }
 
 fn create_image(
@@ -211,22 +211,31 @@ pub fn iter_image_sizes(cluster: &Cluster) -> impl Iterator<Item = (&str, u64)> 
     })
 }
 
-pub fn get_image(cluster: &Cluster, name: &str) -> Result<ImageInfo, ApiError> {
-    Ok(describe_image(cluster, find_image_base(cluster, name)?).expect("the base has an image"))
+pub fn get_image(
+    cluster: &Cluster,
+    name: &str,
+    project: Option<&str>,
+) -> Result<ImageInfo, ApiError> {
+    Ok(describe_image(cluster, find_image_base(cluster, name)?, project)
+        .expect("the base has an image"))
 }
 
 pub fn list_images(cluster: &Cluster, query: &PageQuery) -> Page<ImageInfo> {
     let mut images = Vec::from_iter(iter_images(cluster));
     images.sort_by_key(|(_, image)| image.creation_order);
     let bases = BTreeMap::from_iter(images.iter().map(|(base, image)| (image.name.clone(), *base)));
-    build_page(&bases, query, |base| describe_image(cluster, *base))
+    build_page(&bases, query, |base| describe_image(cluster, *base, query.project.as_deref()))
 }
 
-fn describe_image(cluster: &Cluster, base: BaseId) -> Option<ImageInfo> {
+/// With a `project`, it counts only the clones in that project.
+fn describe_image(cluster: &Cluster, base: BaseId, project: Option<&str>) -> Option<ImageInfo> {
     let (image, source) = (find_image_record(cluster, base)?, select_source(cluster, base)?);
     let base_volumes = iter_base_volumes(cluster, base);
     let members = base_volumes.clone().flat_map(|volume| &volume.record.membership.healthy_set);
     let state = volumes::get_volume_state(cluster, source);
+    let clones = cluster.images.bases[&base].clones.iter().filter(|id| {
+        project.is_none_or(|project| get_project(&cluster.volumes[*id].record.name) == project)
+    });
     Some(ImageInfo {
         name: image.name.clone(),
         size_bytes: source.record.size_bytes,
@@ -235,7 +244,7 @@ fn describe_image(cluster: &Cluster, base: BaseId) -> Option<ImageInfo> {
         state,
         reason: (state != VolumeState::Healthy)
             .then(|| volumes::explain_volume_state(cluster, source)),
-        clone_count: cluster.images.bases[&base].clones.len(),
+        clone_count: clones.count(),
         disk_count: BTreeSet::from_iter(members).len(),
         base_volumes: base_volumes.map(|volume| volume.record.name.clone()).collect(),
     })
