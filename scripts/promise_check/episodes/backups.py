@@ -52,27 +52,29 @@ def inject_backup_fault(context: Context, uses_s3: bool) -> None:
     inject_process_fault(context)
 
 
+def has_running_job(context: Context) -> bool:
+    jobs = context.cluster.run_json_command("backup", "jobs")
+    return any(job["state"] not in ("completed", "failed") for job in jobs)
+
+
+def require_completed_jobs(context: Context) -> None:
+    wait_until(lambda: not has_running_job(context), "the job ends", JOB_TIMEOUT_S, 0.2)
+    for job in context.cluster.run_json_command("backup", "jobs"):
+        require_condition(job["state"] == "completed", Promise.BACKUPS, f"job {job}")
+
+
 def run_interrupted_job(context: Context, uses_s3: bool, *arguments: str) -> None:
     """Starts `pipevol backup ARGUMENTS`, adds faults, and requires the job to complete."""
     cluster = context.cluster
-
-    def list_jobs() -> list[dict]:
-        return cluster.run_json_command("backup", "jobs")
-
-    def has_running_job() -> bool:
-        return any(job["state"] not in ("completed", "failed") for job in list_jobs())
-
     for fault_index in range(context.generator.randint(1, 3)):
         # Without the latency, the job would end before the fault.
         cluster.set_disk_faults(cluster.replicas, "--latency", "20ms")
         if fault_index == 0:
             cluster.run_logged_command("backup", *arguments, *TARGET_ARGUMENTS, "--no-wait")
         time.sleep(context.generator.uniform(0, 0.5))
-        context.count_mechanism(f"fault during a backup {arguments[0]}", has_running_job())
+        context.count_mechanism(f"fault during a backup {arguments[0]}", has_running_job(context))
         inject_backup_fault(context, uses_s3)
-    wait_until(lambda: not has_running_job(), "the job ends", JOB_TIMEOUT_S, 0.2)
-    for job in list_jobs():
-        require_condition(job["state"] == "completed", Promise.BACKUPS, f"job {job}")
+    require_completed_jobs(context)
 
 
 def check_backups(context: Context, uses_s3: bool) -> None:
@@ -114,3 +116,34 @@ def interrupt_backups(context: Context) -> None:
 def interrupt_backups_to_s3(context: Context) -> None:
     """Does the same with MinIO, and also holds and resets its requests and replies."""
     check_backups(context, uses_s3=True)
+
+
+@register_episode(Promise.BACKUPS, Promise.DURABLE, weight=2)
+def cut_power_during_restore(context: Context) -> None:
+    """Every replica loses its unsynced sectors during a restore, with or without its controller, and at its end."""
+    cluster, generator = context.start_cluster(), context.generator
+    volume = context.create_volume(size_mib=VOLUME_MIB)
+    add_target(context, uses_s3=False)
+    volume.run_workload()
+    name = volume.create_snapshot()
+    image = volume.read_snapshot(name)
+    backup_id = cluster.run_logged_command("backup", "create", name, *TARGET_ARGUMENTS)
+    volume.delete_volume()
+    restored = context.add_volume(image)
+    for index in range(2):
+        cluster.set_disk_faults(cluster.replicas, "--latency", "50ms")
+        if index == 0:
+            arguments = backup_id, restored.name, *TARGET_ARGUMENTS, "--no-wait"
+            cluster.run_logged_command("backup", "restore", *arguments)
+        time.sleep(generator.uniform(1, 4))
+        context.count_mechanism("power loss during a restore", has_running_job(context))
+        other_nodes = context.draw_subset(cluster.controllers + cluster.managers)
+        with cluster.cut_power_after(cluster.replicas, generator, other_nodes):
+            time.sleep(generator.choice((0.2, 3)))
+        cluster.start_nodes()
+    require_completed_jobs(context)
+    cluster.pause_nodes(*cluster.nodes)
+    cluster.halt_hosts(*cluster.nodes)
+    cluster.start_nodes()
+    restored.attach_export()
+    check_equal_images(image, restored.read_image(), Promise.BACKUPS, restored.name)
