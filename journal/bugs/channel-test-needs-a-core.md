@@ -11,5 +11,6 @@ for index in 1 2 3 4 5 6; do taskset -c 0,1 nice -n 19 target/debug/deps/end_to_
 **Cause.** A shard offloads when its turns take 75% of its time. There the client, the controller and three replicas share a third of a core at most, so the shard mostly waits for the others.
 The policy is right not to offload, because further threads would have no core either. The test therefore depends on the machine's speed.
 
-**Not fixed.** No input makes a starved shard busy, so a replacement must supply the policy's decision itself, and needs a `ReplicaLink` against a real replica node in one process. The policies of offloading and
-of channels each have tests on virtual time, and this test is the only one that connects them. It is unchanged.
+**Fix.** No input makes a starved shard busy, so the replacement supplies the policy's decisions and their times itself: `controller/replica_link/tests.rs` runs both ends of a link over TLS in one process. It checks that
+an offloading link opens two channels, that every write arrives in order, and that the channels close and return their descriptors. `saturated_task_offloads_until_it_is_idle` covers the policy on a real event loop.
+Only the call that passes the decision from a shard's task to its links has no test of its own now. The promise check reports whether its episodes had channels.

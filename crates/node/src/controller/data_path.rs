@@ -121,6 +121,7 @@ impl DataPath {
         };
         let shard_memory = MemoryShare::new(&context.memory_budget.shards);
         for index in 0..assignment.spec.shard_count {
+            let authorization = data_path.authorization.clone();
             let config = ShardConfig {
                 key: ShardKey { volume: assignment.spec.id, shard: ShardIndex(index) },
                 limits: context.shard_limits,
@@ -129,7 +130,9 @@ impl DataPath {
                 dialer: LinkDialer {
                     volume: data_path.volume,
                     settings: context.link_settings.clone(),
-                    authorization: data_path.authorization.clone(),
+                    build_target: Box::new(move |disk, address| {
+                        authorization.build_target(disk, address)
+                    }),
                 },
                 reports: report_sender.clone(),
             };

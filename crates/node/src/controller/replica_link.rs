@@ -4,13 +4,12 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Instant;
 
-use pipevol_io::{Context, Link, LinkConnector};
+use pipevol_io::{Context, Link, LinkConnector, LinkTarget};
 use pipevol_protocol::{DiskId, Request, Response, StageScope, VolumeId};
 use pipevol_replication::LinkId;
 use tokio::sync::Semaphore;
 
 use super::channel_policy::{ChannelChange, ChannelPolicy};
-use super::link_authorization::LinkAuthorization;
 use crate::link_connections::LinkConnections;
 use crate::link_timer::LinkTimer;
 
@@ -26,12 +25,12 @@ pub struct LinkSettings {
 pub struct LinkDialer {
     pub volume: VolumeId,
     pub settings: LinkSettings,
-    pub authorization: LinkAuthorization,
+    pub build_target: Box<dyn Fn(DiskId, SocketAddr) -> LinkTarget + Send>,
 }
 
 impl LinkDialer {
     fn dial_connection(&self, context: &Context, disk: DiskId, address: SocketAddr) -> Link {
-        self.settings.connector.connect(context, self.authorization.build_target(disk, address))
+        self.settings.connector.connect(context, (self.build_target)(disk, address))
     }
 }
 
@@ -95,3 +94,6 @@ impl ReplicaLink {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;
