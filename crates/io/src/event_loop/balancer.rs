@@ -46,6 +46,10 @@ const MIXED_LIMITS: Limits =
 const MAX_LIGHT_LOAD: Load = 50 * PERCENT;
 /// It is heavy above this one.
 const MIN_HEAVY_LOAD: Load = 150 * PERCENT;
+/// A heavy volume has little headroom once one of its loops has this load.
+const MIN_BUSY_STAGE_LOAD: Load = 45 * PERCENT;
+/// Its loops with less than this get only occasional work, such as the second channel of a link.
+const MIN_STAGE_LOAD: Load = 10 * PERCENT;
 /// A node has many light volumes once their loads sum to this, or fill its loops, and until they fall to a third.
 const MANY_LIGHT_VOLUMES_LOAD: Load = 120 * PERCENT;
 /// Up to this load, such as that of their pings, other volumes do not make a loop shared.
@@ -71,20 +75,27 @@ struct VolumeLoad {
 #[derive(Clone, Default)]
 pub(super) struct LoopLoad {
     pub total_load: Load,
+    /// The same without the minimum load of subtasks.
+    pub measured_load: Load,
     /// A client waits for each reply of one of its tasks.
     pub may_poll: bool,
     volumes: Vec<VolumeLoad>,
 }
 
 impl LoopLoad {
-    pub const BLOCKED: Self = Self { total_load: FULL_LOAD, may_poll: false, volumes: Vec::new() };
+    pub const BLOCKED: Self = Self {
+        total_load: FULL_LOAD,
+        measured_load: FULL_LOAD,
+        may_poll: false,
+        volumes: Vec::new(),
+    };
 
     pub fn new(tasks: &[TaskLoad]) -> Self {
         let mut sum = Self::default();
         tasks
             .iter()
             .for_each(|&TaskLoad { volume, load, .. }| sum.add_load(VolumeLoad { volume, load }));
-        sum
+        Self { measured_load: sum.total_load, ..sum }
     }
 
     pub fn is_idle(&self) -> bool {
@@ -160,10 +171,19 @@ impl Balancer {
         self.volume_loads.get(&volume).is_some_and(|load| *load > MIN_HEAVY_LOAD)
     }
 
-    /// The highest load that a heavy volume puts on one loop.
-    pub fn get_heavy_load(&self, LoopIndex(index): LoopIndex) -> Load {
-        let heavy = self.loops[index].volumes.iter().filter(|entry| self.is_heavy(entry.volume));
-        heavy.map(|entry| entry.load).max().unwrap_or(0)
+    /// Whether the loop is one stage of a heavy volume that has little headroom. A pause of any such stage leaves
+    /// a backlog.
+    pub fn is_busy_pipeline_stage(&self, LoopIndex(index): LoopIndex) -> bool {
+        let has_busy_stage = |volume| {
+            self.loops.iter().any(|load| load.find_load(volume) >= Some(MIN_BUSY_STAGE_LOAD))
+        };
+        let is_stage = |entry: &VolumeLoad| {
+            entry.load >= MIN_STAGE_LOAD
+                && self.is_heavy(entry.volume)
+                && has_busy_stage(entry.volume)
+        };
+        let load = &self.loops[index];
+        load.measured_load >= MIN_STAGE_LOAD && load.volumes.iter().any(is_stage)
     }
 
     pub fn has_light_volumes(&self) -> bool {
@@ -234,6 +254,7 @@ impl Balancer {
 
     /// Returns those `tasks` of loop `source` that leave it, and applies their moves to `loops`.
     /// With `allows_packing`, their loads are those of a packing window, and they also leave a loop that is not busy.
+    /// Those of a heavy volume stay, because each move delays its requests.
     pub fn plan_moves(
         &mut self,
         LoopIndex(source): LoopIndex,
@@ -253,7 +274,7 @@ impl Balancer {
                 let min_load =
                     self.loops[index].total_load + MIN_LOAD_REDUCTION.min(remaining_load / 2);
                 (rank > 0 && remaining_load > min_load).then_some(index)
-            } else if allows_packing {
+            } else if allows_packing && !self.is_heavy(group.volume) {
                 self.find_sibling_loop(source, group.volume)
                     .or_else(|| (0..source).find(|index| self.has_capacity(*index, group)))
             } else {
@@ -390,6 +411,12 @@ mod tests {
     fn task_returns_to_the_first_loop_with_capacity_for_its_volume() {
         assert_eq!(list_moves(2, &[&[(2, 200)], &[(1, 500)], &[(1, 200), (1, 150)]]), [(0, 1)]);
         assert_eq!(list_moves(0, &[&[(1, 200), (1, 100)], &[]]), []);
+    }
+
+    #[test]
+    fn task_of_a_heavy_volume_stays_on_its_loop() {
+        let list_moves = |load| list_moves(3, &[&[], &[(1, 600)], &[(1, load)], &[(1, 400)]]);
+        assert_eq!([400, 600].map(list_moves), [vec![(0, 0)], vec![]]);
     }
 
     #[test]

@@ -8,7 +8,7 @@
 //! delays them. Its loops then sleep at once.
 //! See `journal/task-migration.md`.
 //!
-//! All loops of a node poll within one [`PollingBudget`], except the busy ones of a heavy volume.
+//! All loops of a node poll within one [`PollingBudget`], except the stages of a busy pipeline.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -28,10 +28,10 @@ const MIN_LONG_POLL_LOOP_COUNT: usize = 4;
 /// A loop does not poll after a wait of this many poll durations.
 const MAX_WAIT_FACTOR: u32 = 3;
 
-/// A loop with this load from a heavy volume polls for any client. Its pauses are hardly longer than the
-/// wake-ups that would end them, which the volume's other loops would have to pay for. It needs no
-/// budget, because polling can take little more time than its work does.
-const MIN_HEAVY_POLL_LOAD: Load = 45 * PERCENT;
+/// A stage of a busy pipeline polls for any client, and through short pauses of the other stages. The kernel can
+/// queue a thread that wakes behind another one for a whole tick, but leaves a running one on its core. See
+/// `journal/slow-writes.md`.
+const STAGE_POLL_DURATION: Duration = Duration::from_millis(1);
 
 /// A longer yield gave away a time slice.
 const MAX_YIELD_DURATION: Duration = Duration::from_micros(1500);
@@ -66,7 +66,8 @@ pub(super) struct PollingPolicy {
     is_shared: bool,
     /// See [`MIN_CROWDED_LOAD`].
     is_crowded: bool,
-    is_heavy: bool,
+    /// See [`Balancer::is_busy_pipeline_stage`].
+    is_stage: bool,
     /// The end of the last sleep or yield.
     running_since: Instant,
     poll_duration: Duration,
@@ -86,7 +87,7 @@ impl PollingPolicy {
             is_contended: false,
             is_shared: false,
             is_crowded: false,
-            is_heavy: false,
+            is_stage: false,
             running_since: now,
             poll_duration: POLL_DURATION,
             allowed_until: now,
@@ -102,13 +103,17 @@ impl PollingPolicy {
             balancer.has_light_volumes() && self.contention_meter.detect_contention(now);
         self.is_shared = load.is_shared();
         self.is_crowded = self.is_shared && load.total_load >= MIN_CROWDED_LOAD;
-        self.is_heavy = balancer.get_heavy_load(index) >= MIN_HEAVY_POLL_LOAD;
+        self.is_stage = balancer.is_busy_pipeline_stage(index);
         self.is_within_budget =
             self.budget.charge_polling(now, std::mem::take(&mut self.uncharged_duration));
         let is_long = !self.is_shared
             && load.total_load >= MIN_LONG_POLL_LOAD
             && loops.len() >= MIN_LONG_POLL_LOOP_COUNT;
-        self.poll_duration = if is_long { LONG_POLL_DURATION } else { POLL_DURATION };
+        self.poll_duration = match (is_long, self.is_stage) {
+            (true, true) => STAGE_POLL_DURATION,
+            (true, false) => LONG_POLL_DURATION,
+            (false, _) => POLL_DURATION,
+        };
     }
 
     pub fn get_timer_slack(&self) -> Duration {
@@ -129,7 +134,7 @@ impl PollingPolicy {
     }
 
     pub fn record_polling(&mut self, duration: Duration) {
-        if !self.is_heavy {
+        if !self.is_stage {
             // A longer poll has given its core to another thread.
             self.uncharged_duration += duration.min(self.poll_duration);
         }
@@ -153,7 +158,7 @@ impl PollingPolicy {
     /// Returns `None` if the loop should sleep at once.
     pub fn get_poll_deadline(&self, now: Instant) -> Option<Instant> {
         let is_frequent = self.last_wait < MAX_WAIT_FACTOR * self.poll_duration;
-        let is_polling = (self.is_heavy || (self.is_polling_allowed(now) && self.is_within_budget))
+        let is_polling = (self.is_stage || (self.is_polling_allowed(now) && self.is_within_budget))
             && is_frequent
             && !self.is_contended
             && self.has_yield_budget(now);
@@ -215,18 +220,26 @@ mod tests {
     }
 
     #[test]
-    fn only_a_busy_loop_of_a_heavy_volume_polls_without_permission() {
-        let is_polling = |loads: [Load; 2]| {
+    fn only_a_stage_of_a_busy_pipeline_polls_without_permission() {
+        let get_poll_duration = |(percentages, measured_percentage): ([Load; 4], Load)| {
             let now = Instant::now();
-            let build_load =
-                |load| LoopLoad::new(&[TaskLoad { id: TaskId(1), volume: VolumeId(1), load }]);
+            let build_load = |percentage| {
+                let load = percentage * PERCENT;
+                LoopLoad::new(&[TaskLoad { id: TaskId(1), volume: VolumeId(1), load }])
+            };
+            let mut loads = percentages.map(build_load);
+            loads[0].measured_load = measured_percentage * PERCENT;
             let mut policy = create_policy(now);
-            policy.record_wait(now, POLL_DURATION);
-            policy.record_load(now, LoopIndex(0), &Balancer::new(loads.map(build_load).into()));
-            policy.get_poll_deadline(now).is_some()
+            policy.record_wait(now, STAGE_POLL_DURATION);
+            policy.record_load(now, LoopIndex(0), &Balancer::new(loads.into()));
+            policy.get_poll_deadline(now).map(|deadline| deadline - now)
         };
-        let loads = [[70, 90], [70, 40], [40, 120]].map(|pair| pair.map(|load| load * PERCENT));
-        assert_eq!(loads.map(is_polling), [true, false, false]);
+        for stage in [([70, 90, 0, 0], 70), ([40, 60, 60, 0], 20)] {
+            assert_eq!(get_poll_duration(stage), Some(STAGE_POLL_DURATION), "{stage:?}");
+        }
+        for other in [([70, 40, 0, 0], 70), ([40, 40, 40, 40], 40), ([40, 60, 60, 0], 2)] {
+            assert_eq!(get_poll_duration(other), None, "{other:?}");
+        }
     }
 
     #[test]
