@@ -3,6 +3,8 @@
 //! [`ChannelSet`] has the rules for their order and their failures. This module moves frames between it and
 //! the sockets, and decides which connections get a subtask. See `journal/channels.md`.
 
+use std::time::Duration;
+
 use pipevol_io::{Context, Link, LinkError, MessageHook, OffloadableLink};
 use pipevol_protocol::{Frame, Message, Request, Response};
 use pipevol_replication::channels::{
@@ -46,7 +48,7 @@ pub struct LinkConnections<S, R> {
     traffic: Traffic,
     /// The owner offloads, and the link carries data.
     is_offloaded: bool,
-    /// See [`OVERFLOW_BYTES`]. Otherwise the channels take turns, as a network that limits each connection needs.
+    /// See [`OVERFLOW_BYTES`]. Otherwise the channels take turns.
     pub prefers_first_channel: bool,
     /// The errors of the connections that have closed since `channels` last had no event.
     errors: Vec<(ConnectionId, LinkError)>,
@@ -147,6 +149,11 @@ impl<S: SentMessage, R: ReceivedMessage> LinkConnections<S, R> {
             link.set_offloaded(self.is_offloaded && permit.is_some() == has_channels);
         }
         self.is_offloaded
+    }
+
+    /// The time that the subtasks have worked since the previous call.
+    pub fn take_busy_duration(&mut self) -> Duration {
+        self.connections.iter_mut().map(|entry| entry.link.take_busy_duration()).sum()
     }
 
     /// Whether `receive` and `poll_frame` have work that no further event announces.

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::sync::{Arc, Mutex};
 use std::task::Waker;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use pipevol_protocol::{Frame, Message};
 
@@ -39,6 +39,8 @@ pub(super) struct Queues<S, R> {
     /// It follows the frames in `incoming`.
     pub error: Option<LinkError>,
     pub has_had_turn: bool,
+    /// The time in the task's transfers, since the owner last took it.
+    pub busy_duration: Duration,
 }
 
 impl<S, R> Default for Queues<S, R> {
@@ -53,6 +55,7 @@ impl<S, R> Default for Queues<S, R> {
             is_task_blocked: false,
             error: None,
             has_had_turn: false,
+            busy_duration: Duration::ZERO,
         }
     }
 }
@@ -107,9 +110,12 @@ impl<S: Message + Send + 'static, R: Message + Send + 'static> Task for LinkTask
         (queues.is_task_blocked, queues.has_had_turn) = (!may_receive, true);
         drop(queues);
 
+        let started_at = Instant::now();
         let result = self.transfer_frames(link, may_receive);
+        let busy_duration = started_at.elapsed();
 
         let mut queues = lock_mutex(&shared.queues);
+        queues.busy_duration += busy_duration;
         let previous_bytes = std::mem::replace(&mut queues.unsent_bytes, link.queued_bytes());
         let is_unblocked =
             queues.unsent_bytes < previous_bytes && std::mem::take(&mut queues.is_owner_blocked);

@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use pipevol_protocol::{Frame, Message};
 
@@ -98,6 +99,12 @@ impl<S: Message + Send + 'static, R: Message + Send + 'static> OffloadableLink<S
 
     pub fn is_offloaded(&self) -> bool {
         matches!(self.location, Location::Subtask(_))
+    }
+
+    /// The time that the subtask has worked since the previous call.
+    pub fn take_busy_duration(&mut self) -> Duration {
+        let Location::Subtask(task) = &self.location else { return Duration::ZERO };
+        std::mem::take(&mut lock_mutex(&task.shared.queues).busy_duration)
     }
 
     fn start_subtask(&self, link: Link) -> Result<Location<S, R>, LinkError> {

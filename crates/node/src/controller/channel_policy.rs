@@ -1,4 +1,4 @@
-//! Decides when a link opens and leaves its channels.
+//! Decides when a link opens and leaves its channels, and whether they take turns.
 
 use std::time::{Duration, Instant};
 
@@ -8,6 +8,11 @@ const OFFLOADED_CHANNEL_COUNT: usize = 2;
 const LINGER_DURATION: Duration = Duration::from_secs(1);
 /// The least time between two attempts. A replica's node may refuse channels, for lack of descriptors.
 const DIAL_INTERVAL: Duration = Duration::from_secs(1);
+/// The channels take turns while their subtasks together have this share of a core. Taking turns adds a few percent
+/// to that load, so the decision does not oscillate.
+const MIN_ALTERNATING_LOAD: f32 = 0.88;
+/// The time constant of its mean.
+const MEAN_LOAD_DURATION: Duration = Duration::from_millis(48);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ChannelChange {
@@ -19,11 +24,33 @@ pub struct ChannelPolicy {
     min_channel_count: usize,
     needed_until: Instant,
     next_dial_at: Instant,
+    mean_load: f32,
+    load_recorded_at: Instant,
 }
 
 impl ChannelPolicy {
     pub fn new(now: Instant, min_channel_count: usize) -> Self {
-        Self { min_channel_count, needed_until: now, next_dial_at: now }
+        Self {
+            min_channel_count,
+            needed_until: now,
+            next_dial_at: now,
+            mean_load: 0.0,
+            load_recorded_at: now,
+        }
+    }
+
+    /// `busy_duration` is the time that the link's subtasks have worked since the previous call.
+    pub fn record_load(&mut self, now: Instant, busy_duration: Duration) {
+        let elapsed = now - std::mem::replace(&mut self.load_recorded_at, now);
+        let period = elapsed.max(MEAN_LOAD_DURATION);
+        self.mean_load *= 1.0 - elapsed.div_duration_f32(period);
+        self.mean_load += busy_duration.div_duration_f32(period);
+    }
+
+    /// Whether the further channels take only the backlog of the first. Configured channels always take turns,
+    /// because a network that limits each connection leaves its backlog in the socket.
+    pub fn prefers_first_channel(&self) -> bool {
+        self.min_channel_count == 0 && self.mean_load < MIN_ALTERNATING_LOAD
     }
 
     /// `is_offloaded`: the link has subtasks. `channel_count` includes the channels that are joining.
@@ -65,6 +92,23 @@ mod tests {
         assert_eq!(policy.plan_change(now, true, 0), Some(Open { added_count: 2 }));
         assert_eq!(policy.plan_change(now + LINGER_DURATION / 2, false, 2), None);
         assert_eq!(policy.plan_change(now + LINGER_DURATION, false, 2), Some(LeaveAll));
+    }
+
+    #[test]
+    fn channels_take_turns_while_one_would_be_saturated_or_if_they_are_configured() {
+        const WINDOW: Duration = Duration::from_millis(16);
+        let mut now = Instant::now();
+        assert!(!ChannelPolicy::new(now, 2).prefers_first_channel());
+        let mut policy = ChannelPolicy::new(now, 0);
+        for (load, window_count, expected) in
+            [(0.7, 50, true), (1.0, 1, true), (1.0, 3, false), (0.7, 2, true)]
+        {
+            for _ in 0..window_count {
+                now += WINDOW;
+                policy.record_load(now, WINDOW.mul_f32(load));
+            }
+            assert_eq!(policy.prefers_first_channel(), expected, "{window_count} at {load}");
+        }
     }
 
     #[test]

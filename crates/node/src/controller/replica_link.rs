@@ -52,12 +52,12 @@ impl ReplicaLink {
         address: SocketAddr,
     ) -> Self {
         let scope = StageScope::for_replica(dialer.volume, disk);
-        let mut connections =
-            LinkConnections::new(context, dialer.dial_connection(context, disk, address));
-        connections.prefers_first_channel = dialer.settings.min_channel_count == 0;
         Self {
             id,
-            connections,
+            connections: LinkConnections::new(
+                context,
+                dialer.dial_connection(context, disk, address),
+            ),
             timer: LinkTimer::for_controller(context, scope),
             disk,
             address,
@@ -73,6 +73,8 @@ impl ReplicaLink {
         dialer: &LinkDialer,
         is_offloaded: bool,
     ) {
+        self.channel_policy.record_load(now, self.connections.take_busy_duration());
+        self.connections.prefers_first_channel = self.channel_policy.prefers_first_channel();
         let is_offloaded = self.connections.set_offloaded(is_offloaded);
         let (volume, disk, address) = (dialer.volume, self.disk, self.address);
         let channel_count = self.connections.get_channel_count();
