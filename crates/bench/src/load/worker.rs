@@ -20,6 +20,11 @@ const PREFETCHED_OFFSET_COUNT: usize = 16;
 /// An open loop that is behind generates no data beyond this many unsent bytes. Filling its whole queue
 /// first would leave the server idle for about a millisecond, and prolong the backlog.
 const MAX_UNSENT_BYTES: usize = 256 << 10;
+/// A schedule with shorter intervals is polled. The kernel would end each sleep 50 µs late, and can then queue the
+/// thread behind another one for milliseconds, which would count as the server's latency.
+const MIN_SLEEP_INTERVAL: Duration = Duration::from_micros(8);
+/// Such a schedule sends its requests once in this time, so that they share a system call.
+const POLLED_SEND_INTERVAL: Duration = Duration::from_micros(30);
 
 /// What the workers of one run share.
 pub(super) struct Run<'a> {
@@ -57,6 +62,10 @@ impl Schedule {
     fn get_next_time(&self) -> Instant {
         let nanoseconds = self.next_index % self.rate * 1_000_000_000 / self.rate;
         self.started_at + Duration::new(self.next_index / self.rate, nanoseconds as u32)
+    }
+
+    fn is_polled(&self) -> bool {
+        Duration::from_secs(self.index_step).div_f64(self.rate as f64) < MIN_SLEEP_INTERVAL
     }
 
     fn count_overdue(&self, now: Instant) -> u64 {
@@ -111,6 +120,7 @@ impl<'a> Worker<'a> {
         let ends_at = self.run.get_end_time();
         let mut now = Instant::now();
         let mut progressed_at = now;
+        let is_polled = self.schedule.as_ref().is_some_and(Schedule::is_polled);
         while !self.run.is_cancelled.load(Ordering::Relaxed) {
             if self.transport.get_outstanding_count() == 0 {
                 if now >= ends_at {
@@ -123,6 +133,12 @@ impl<'a> Worker<'a> {
             let is_full =
                 timeout.is_none() || self.transport.get_outstanding_count() == self.queue_depth;
             match timeout {
+                Some(timeout) if is_polled && timeout < POLL_INTERVAL => {
+                    self.transport.transfer_data(Duration::ZERO)?;
+                    while now.elapsed() < POLLED_SEND_INTERVAL {
+                        std::thread::yield_now();
+                    }
+                }
                 Some(timeout) => self.transport.transfer_data(timeout)?,
                 None => self.transport.drain_output(POLL_INTERVAL)?,
             }
