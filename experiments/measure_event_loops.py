@@ -165,6 +165,7 @@ def parse_report(output: bytes) -> dict[str, Any]:
     write = report["jobs"][0]["write"]
     p50_ns, p99_ns = (write["clat_ns"]["percentile"][f"{key}.000000"] for key in (50, 99))
     latencies = {"p50_ms": p50_ns / 1e6, "p99_ms": p99_ns / 1e6}
+    latencies["p999_ms"] = write["clat_ns"]["percentile"]["99.900000"] / 1e6
     return {"iops": write["iops"], "write": latencies, "read": None, "flush": None}
 
 
@@ -172,7 +173,7 @@ def format_reports(case: str, reports: list[dict[str, Any]]) -> str:
     """The rate is that of the first client, and each latency the highest of the timed clients."""
     fields = [f"{reports[0]['iops'] / 1000:.1f}k"] if reports else []
     timed_reports = reports[1:] if case.startswith("tenants") else reports
-    for kind, keys in (("write", (50, 99)), ("read", (50, 99)), ("flush", (50,))):
+    for kind, keys in (("write", (50, 99, 999)), ("read", (50, 99)), ("flush", (50,))):
         if series := [report[kind] for report in timed_reports if report[kind]]:
             maxima = (max(entry[f"p{key}_ms"] for entry in series) for key in keys)
             fields.append(kind[0] + "/".join(f"{value:.2f}" for value in maxima))
@@ -208,6 +209,7 @@ def run_trial(cluster: Cluster, case: str, options: argparse.Namespace) -> str:
     controller_cores = sum(rates[key][0] for key in rates if key[0].startswith("controller")) / 1e9
     switch_rate = sum(values[2] for values in rates.values())
     result = f"{format_reports(case, reports)} c{cores:.2f}({controller_cores:.2f})"
+    result += f" q{sum(values[1] for values in rates.values()) / 1e9:.2f}"
     result += f" {switch_rate / 1000:.0f}kcs" + f" stolen{stolen_cores:.2f}" * (stolen_cores > 0)
     if eviction_count := cluster.count_evictions() - previous_evictions:
         result += f" evicted{eviction_count}"
