@@ -3,6 +3,7 @@
 import contextlib
 import os
 import random
+import re
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -54,6 +55,9 @@ class Fleet:
         settings = NODE_SETTINGS | {"manager.policy.replacement_grace_ms": grace_ms}
         for index, rack in enumerate(self.racks):
             settings |= {f"{name}.node.rack": f"rack-{index + 1}" for name in rack}
+        for index in range(options.controllers):
+            rack_index = index * len(self.racks) // options.controllers
+            settings[f"controller-{index + 1}.node.rack"] = f"rack-{rack_index + 1}"
         settings |= dict(options.settings)
         cluster = TemporaryCluster(
             options.binary, options.data_dir, up_arguments, settings, self._log_directory
@@ -111,6 +115,11 @@ class Fleet:
         keys = ("transactions", "written_bytes")
         counters = {f"metadata_{key}": samples[f"{key}_total"] for key in keys}
         return counters | (self.etcd.read_counters() if self.etcd else {})
+
+    def count_down_events(self) -> int:
+        """Returns how often this leader has marked a node as down."""
+        match = re.search(r'_total\{kind="node_down"\} (\d+)', self.api.get_metrics_text())
+        return int(match[1]) if match else 0
 
     def count_evictions(self):
         return sum(volume["eviction_count"] for volume in self.api.list_items("/v1/volumes"))

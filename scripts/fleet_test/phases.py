@@ -3,11 +3,13 @@
 import contextlib
 import signal
 import statistics
+import subprocess
 import time
+from collections.abc import Callable
 
-from harness import HarnessError
+from harness import HarnessError, get_core_count
 
-from .fleet import MIB
+from .fleet import MIB, Fleet
 from .page import use_fleet_page
 
 LIST_REPEAT_COUNT = 3
@@ -16,6 +18,10 @@ OUTAGE_DURATION_S = 6
 # A volume that was written commits its position within this time.
 WATERMARK_INTERVAL_S = 30
 MAX_IDLE_DURATION_S = 10
+STARVATION_DURATION_S = 15
+# A starved manager runs for a twentieth of the time.
+MANAGER_RUN_S, MANAGER_PAUSE_S = 0.01, 0.19
+BUSY_PROCESSES_PER_CORE = 16
 
 
 @contextlib.contextmanager
@@ -85,6 +91,41 @@ def restart_cluster(fleet, metrics):
 
     metrics["restart_s"] = measure_duration(run_restart)
     fleet.load.run_bulk_sequence("write_one")
+
+
+def measure_starvation(fleet: Fleet, metrics: dict[str, float], starve: Callable[[], None]) -> None:
+    """Every node keeps running, so none should be marked as down, and no replica evicted."""
+    fleet.wait_until_healthy()
+    initial_down_count, initial_eviction_count = fleet.count_down_events(), fleet.count_evictions()
+    starve()
+    metrics["end_to_healthy_s"] = measure_duration(fleet.wait_until_healthy)
+    metrics["node_down_count"] = fleet.count_down_events() - initial_down_count
+    metrics["eviction_count"] = fleet.count_evictions() - initial_eviction_count
+
+
+def starve_manager(fleet: Fleet, metrics: dict[str, float]) -> None:
+    def pause_repeatedly() -> None:
+        deadline = time.monotonic() + STARVATION_DURATION_S
+        while time.monotonic() < deadline:
+            fleet.cluster.signal_nodes(signal.SIGSTOP, leader)
+            time.sleep(MANAGER_PAUSE_S)
+            fleet.cluster.signal_nodes(signal.SIGCONT, leader)
+            time.sleep(MANAGER_RUN_S)
+
+    leader = fleet.get_status()["leader"]
+    measure_starvation(fleet, metrics, pause_repeatedly)
+
+
+def starve_machine(fleet: Fleet, metrics: dict[str, float]) -> None:
+    def run_busy_processes() -> None:
+        command = ["timeout", str(STARVATION_DURATION_S), "sh", "-c", "while :; do :; done"]
+        process_count = BUSY_PROCESSES_PER_CORE * get_core_count()
+        for process in [
+            subprocess.Popen(command, start_new_session=True) for _ in range(process_count)
+        ]:
+            process.wait()
+
+    measure_starvation(fleet, metrics, run_busy_processes)
 
 
 def kill_leading_manager(fleet, metrics):
@@ -191,6 +232,8 @@ PHASES = {
     "steady-state": measure_steady_state,
     "idle": measure_idle_state,
     "restart": restart_cluster,
+    "starve-manager": starve_manager,
+    "starve-machine": starve_machine,
     "page": use_fleet_page,
     "kill-node": kill_replica_node,
     "kill-rack": kill_rack,

@@ -42,6 +42,7 @@ pub struct Permissions {
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub unverified_stores: BTreeMap<DiskId, BTreeSet<VolumeId>>,
     /// Replica nodes only. The credential serial of each controller node, which old metadata may lack.
+    /// Assignments omit this and `controller_hosts` if the node's previous ones had the same.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub controller_serials: BTreeMap<String, u64>,
     /// Replica nodes only. The host of each of those nodes.

@@ -1,4 +1,7 @@
 //! Drives the rules during one term of leadership: group commit, timers and wake-ups.
+//!
+//! One lock protects the rules. Commits and the metadata store take it directly, because clients' writes wait for
+//! them. All frequent other calls first pass through a queue. See journal/manager-overload.md.
 
 use std::collections::HashMap;
 use std::net::SocketAddr;
@@ -6,7 +9,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use pipevol_api::{ApiError, ErrorCode, get_unix_time_ms};
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::{sleep, timeout_at};
 
 use crate::leader_record::FencedWriter;
@@ -21,18 +24,20 @@ const RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_QUEUED_WRITES: u64 = 100_000;
 const MIN_POLL_DELAY: Duration = Duration::from_millis(2);
 const MAX_POLL_DELAY: Duration = Duration::from_millis(50);
+/// The queued calls that may hold or await the lock. With one, the lock would be free while the next is woken.
+const MAX_DEQUEUED_CALL_COUNT: usize = 3;
 
 pub struct Term {
-    state: Mutex<State>,
+    rules: Mutex<Manager>,
+    /// Unlike the lock, it is fair and blocks no thread.
+    call_queue: Semaphore,
+    /// Wakes a node's poll for assignments.
+    node_signals: Mutex<HashMap<String, Arc<Notify>>>,
+    /// A copy, because every response lists them.
+    standby_addresses: Mutex<Vec<SocketAddr>>,
     progress: watch::Sender<StoreProgress>,
     writes_queued: Notify,
     timeout_advanced: Notify,
-}
-
-struct State {
-    rules: Manager,
-    /// Wakes a node's poll for assignments.
-    node_signals: HashMap<String, Arc<Notify>>,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -65,7 +70,10 @@ pub fn guard_call<T>(
 impl Term {
     pub fn new(rules: Manager, lease_start: Option<Instant>) -> Self {
         Self {
-            state: Mutex::new(State { rules, node_signals: HashMap::new() }),
+            standby_addresses: rules.list_standby_addresses().into(),
+            rules: rules.into(),
+            call_queue: Semaphore::new(MAX_DEQUEUED_CALL_COUNT),
+            node_signals: Mutex::default(),
             progress: watch::Sender::new(StoreProgress { lease_start, ..StoreProgress::default() }),
             writes_queued: Notify::new(),
             timeout_advanced: Notify::new(),
@@ -76,22 +84,49 @@ impl Term {
         *self.progress.borrow()
     }
 
-    /// Calls the rules, and returns the result once every change that it may reflect is stored.
+    /// Calls the rules after the queued calls, and returns the result once every change that it may reflect is stored.
     pub async fn call_rules<T>(
         &self,
         call: impl FnOnce(&mut Manager, Instant) -> Result<T, ApiError>,
     ) -> Result<T, ApiError> {
-        let (result, write_count) = self.update_rules(|rules, now| {
-            let progress = self.get_progress();
-            if !progress.is_leading()
-                || rules.get_write_count() - progress.write_count > MAX_QUEUED_WRITES
-            {
-                return Err(create_unavailable_error());
-            }
-            Ok((call(rules, now), rules.get_write_count()))
-        })??;
-        self.wait_until_stored(write_count).await?;
-        result
+        let called = self.queue_update(|rules, now| self.call_if_leading(rules, now, call));
+        let (result, write_count) = called.await??;
+        self.wait_until_stored(write_count).await.and(result)
+    }
+
+    /// As [`Self::call_rules`], but ahead of the queued calls.
+    pub async fn call_rules_urgently<T>(
+        &self,
+        call: impl FnOnce(&mut Manager, Instant) -> Result<T, ApiError>,
+    ) -> Result<T, ApiError> {
+        let (result, write_count) =
+            self.update_rules(|rules, now| self.call_if_leading(rules, now, call))??;
+        self.wait_until_stored(write_count).await.and(result)
+    }
+
+    /// Returns the result of `call`, and the write count that must be stored before it is used.
+    fn call_if_leading<T>(
+        &self,
+        rules: &mut Manager,
+        now: Instant,
+        call: impl FnOnce(&mut Manager, Instant) -> T,
+    ) -> Result<(T, u64), ApiError> {
+        let progress = self.get_progress();
+        if !progress.is_leading()
+            || rules.get_write_count() - progress.write_count > MAX_QUEUED_WRITES
+        {
+            return Err(create_unavailable_error());
+        }
+        Ok((call(rules, now), rules.get_write_count()))
+    }
+
+    /// As [`Self::update_rules`], after the queued calls.
+    pub async fn queue_update<T>(
+        &self,
+        update: impl FnOnce(&mut Manager, Instant) -> T,
+    ) -> Result<T, ApiError> {
+        let _permit = self.call_queue.acquire().await;
+        self.update_rules(update)
     }
 
     /// Repeats [`Self::call_rules`] while it gives [`ErrorCode::Pending`], for up to `max_wait`.
@@ -114,34 +149,35 @@ impl Term {
         }
     }
 
-    /// Calls the rules without waiting for the store, so the result must promise no durability.
+    /// Calls the rules without waiting for the queue or the store, so the result must promise no durability.
     pub fn update_rules<T>(
         &self,
         update: impl FnOnce(&mut Manager, Instant) -> T,
     ) -> Result<T, ApiError> {
-        let mut state = self.lock_state()?;
-        let State { rules, node_signals } = &mut *state;
+        // A panic in the rules poisons the lock. That ends the term, and the next one starts again from the store.
+        let rules = &mut *self.rules.lock().map_err(|_| create_unavailable_error())?;
         let (write_count, timeout_at) = (rules.get_write_count(), rules.poll_timeout());
         let result = update(rules, Instant::now());
         if rules.get_write_count() > write_count {
+            *lock_mutex(&self.standby_addresses) = rules.list_standby_addresses();
             self.writes_queued.notify_one();
         }
         if rules.poll_timeout() < timeout_at {
             self.timeout_advanced.notify_one();
         }
         while let Some(name) = rules.poll_changed_node() {
-            node_signals.get(&name).inspect(|signal| signal.notify_waiters());
+            lock_mutex(&self.node_signals).get(&name).inspect(|signal| signal.notify_waiters());
         }
         Ok(result)
     }
 
     /// The result may not be stored yet, which is harmless for a hint about where to connect.
-    pub fn list_standby_addresses(&self) -> Result<Vec<SocketAddr>, ApiError> {
-        Ok(self.lock_state()?.rules.list_standby_addresses())
+    pub fn list_standby_addresses(&self) -> Vec<SocketAddr> {
+        lock_mutex(&self.standby_addresses).clone()
     }
 
-    pub fn get_node_signal(&self, name: &str) -> Result<Arc<Notify>, ApiError> {
-        Ok(self.lock_state()?.node_signals.entry(name.into()).or_default().clone())
+    pub fn get_node_signal(&self, name: &str) -> Arc<Notify> {
+        lock_mutex(&self.node_signals).entry(name.into()).or_default().clone()
     }
 
     /// Runs until the leadership is lost. The writes that arrive during one transaction share the
@@ -182,6 +218,8 @@ impl Term {
         Ok(())
     }
 
+    /// The timer waits in the same queue as the heartbeats. The sweep deducts its own delay from each node's silence,
+    /// so a backlog of this manager marks no node as down.
     pub async fn run_timer(&self) {
         let handle_timeout = |rules: &mut Manager, now| {
             rules.set_wall_clock(now, get_unix_time_ms());
@@ -192,7 +230,7 @@ impl Term {
             rules.handle_timeout(now);
             rules.poll_timeout()
         };
-        while let Ok(deadline) = self.update_rules(handle_timeout) {
+        while let Ok(deadline) = self.queue_update(handle_timeout).await {
             let _ = timeout_at(deadline.into(), self.timeout_advanced.notified()).await;
             tokio::task::yield_now().await;
         }
@@ -201,8 +239,7 @@ impl Term {
     /// Fails all waiting and later requests.
     pub fn end_requests(&self) {
         self.progress.send_modify(|progress| progress.has_ended = true);
-        let state = self.state.lock().unwrap_or_else(|poisoned| poisoned.into_inner());
-        state.node_signals.values().for_each(|signal| signal.notify_waiters());
+        lock_mutex(&self.node_signals).values().for_each(|signal| signal.notify_waiters());
     }
 
     /// Returns `false` if the lease must be renewed first.
@@ -222,12 +259,10 @@ impl Term {
         let is_stored = stored.await.is_ok_and(|progress| progress.write_count >= write_count);
         is_stored.then_some(()).ok_or_else(create_unavailable_error)
     }
+}
 
-    /// A panic in the rules poisons the lock. That ends the term, and the next one starts again
-    /// from the store.
-    fn lock_state(&self) -> Result<MutexGuard<'_, State>, ApiError> {
-        self.state.lock().map_err(|_| create_unavailable_error())
-    }
+fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("no rule runs under this lock")
 }
 
 fn create_unavailable_error() -> ApiError {

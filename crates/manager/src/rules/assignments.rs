@@ -28,6 +28,7 @@ pub fn get_assignments(
     if version == known_version || !node.is_up() {
         return Ok(None);
     }
+    let known_counter = (known_version.term == version.term).then_some(known_version.counter);
     let mut backup_jobs = backups.list_orders(cluster, &identity.name);
     let records = node.volumes.iter().map(|id| &cluster.volumes[id].record);
     let volumes = records
@@ -74,7 +75,12 @@ pub fn get_assignments(
         recovering_volumes: cluster.recovery.list_frozen_volumes(cluster, &identity.name),
         is_warming_up: !cluster.are_records_checked(),
         requested_copies: cluster.recovery.list_requested_copies(&identity.name),
-        permissions: cluster.disks.build_permissions(&cluster.nodes, &cluster.recovery, node),
+        permissions: cluster.disks.build_permissions(
+            &cluster.nodes,
+            &cluster.recovery,
+            node,
+            known_counter,
+        ),
         deletions: tombstones::list_deletions(cluster, node),
         disk_additions: node
             .session

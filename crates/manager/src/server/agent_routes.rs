@@ -39,7 +39,11 @@ async fn receive_heartbeat(
     let handle = |rules: &mut Manager, now| rules.handle_heartbeat(now, &identity, body);
     // A node repeats its report to the next leader, so only events must wait for the store. If
     // every heartbeat waited, a backlog of commits would make running nodes time out.
-    Ok(Json(if has_events { term.call_rules(handle).await } else { term.update_rules(handle)? }?))
+    Ok(Json(if has_events {
+        term.call_rules(handle).await
+    } else {
+        term.queue_update(handle).await?
+    }?))
 }
 
 async fn confirm_deletion(
@@ -66,7 +70,7 @@ async fn wait_for_assignments(
     NodeCall { term, identity, .. }: &NodeCall,
     known_version: AssignmentsVersion,
 ) -> Result<Assignments, ApiError> {
-    let signal = term.get_node_signal(&identity.name)?;
+    let signal = term.get_node_signal(&identity.name);
     loop {
         let changed = signal.notified();
         match term.call_rules(|rules, _| rules.get_assignments(identity, known_version)).await? {

@@ -62,8 +62,9 @@ async fn execute_commit(
     ForwardedCommit { controller, request }: ForwardedCommit,
 ) -> Result<CommitReply, ApiError> {
     let (volume, requested_epoch) = (request.volume, request.membership.epoch);
-    let outcome =
-        term.call_rules(|rules, now| rules.handle_commit(now, &controller, request)).await?;
+    let outcome = term
+        .call_rules_urgently(|rules, now| rules.handle_commit(now, &controller, request))
+        .await?;
     let grant = match &outcome {
         CommitOutcome::Current(stored) if stored.epoch >= requested_epoch => {
             let grant = Grant { controller: &controller, volume, epoch: stored.epoch };

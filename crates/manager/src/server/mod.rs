@@ -74,7 +74,7 @@ impl Server {
 /// Lets nodes and clients discover the managers that their configs lack.
 async fn add_standbys_header(State(server): State<Arc<Server>>, response: Response) -> Response {
     let term = server.get_term().ok().filter(|_| response.status() == StatusCode::OK);
-    let header = term.and_then(|term| term.list_standby_addresses().ok()).map(|addresses| {
+    let header = term.map(|term| term.list_standby_addresses()).map(|addresses| {
         [(STANDBYS_HEADER, Vec::from_iter(addresses.iter().map(ToString::to_string)).join(","))]
     });
     (header, response).into_response()

@@ -305,9 +305,30 @@ fn reboots_of_many_controller_hosts_share_a_few_assignments() {
     }
     versions.dedup();
     assert!(versions.len() <= 4, "{} assignments in 10 s", versions.len());
-    let hosts = &fleet.nodes["r0"].assignments.permissions.controller_hosts;
+    let hosts = &fleet.nodes["r0"].report.controller_hosts;
+    assert_eq!(hosts.len(), 40);
     assert!(
         hosts.values().all(|host| host.generation == 3 && host.fingerprint.is_some()),
         "{hosts:?}"
     );
+}
+
+#[test]
+fn assignments_list_the_controller_nodes_only_after_a_change() {
+    let count_listed =
+        |fleet: &Fleet| fleet.nodes["r0"].assignments.permissions.controller_serials.len();
+    let mut fleet = Fleet::new(2, 1, 1);
+    fleet.get_node_mut("r0").report.allows_fault_injection = true;
+    fleet.run_seconds(10);
+    let change_assignments = |fleet: &mut Fleet| {
+        let version = fleet.nodes["r0"].assignments.version;
+        fleet.change_node("r0", NodeAction::SetFaults(Default::default())).unwrap();
+        fleet.run_step();
+        assert_ne!(fleet.nodes["r0"].assignments.version, version);
+    };
+    change_assignments(&mut fleet);
+    assert_eq!(count_listed(&fleet), 0);
+    fleet.change_node("c1", NodeAction::Cordon).unwrap();
+    change_assignments(&mut fleet);
+    assert_eq!(count_listed(&fleet), 2);
 }

@@ -16,6 +16,9 @@ use super::restart_trigger::RestartTrigger;
 
 const DESCRIPTOR_TABLE_SIZE: u64 = 16_384;
 
+/// The rules run on one thread at a time, and these suffice for their requests' TLS, HTTP and JSON.
+const MAX_MANAGER_THREAD_COUNT: usize = 8;
+
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The daemon's config file
@@ -144,7 +147,10 @@ fn run_daemon(role: NodeRole, arguments: &Arguments) -> Result<()> {
     match role {
         NodeRole::Manager => {
             let manager = pipevol_manager::run_manager(load_config(path)?, &mut trigger);
-            tokio::runtime::Runtime::new()?.block_on(manager)?;
+            let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+            let mut builder = tokio::runtime::Builder::new_multi_thread();
+            builder.worker_threads(core_count.min(MAX_MANAGER_THREAD_COUNT));
+            builder.enable_all().build()?.block_on(manager)?;
         }
         NodeRole::Controller => {
             let shutdown = async {

@@ -19,6 +19,9 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_STATUS_WAIT: Duration = Duration::from_secs(1);
 /// They are in the URL.
 const MAX_NAMES_PER_REQUEST: usize = 64;
+/// Each restart causes two commits for each of the node's replicas, or three for each of its volumes. Clients wait
+/// for some of those, so a whole rack must not send them at once.
+const MAX_CONCURRENT_RESTART_COUNT: usize = 8;
 /// The controller nodes without a rack restart in at most this many steps.
 const MAX_CONTROLLER_STEP_COUNT: usize = 10;
 
@@ -174,7 +177,8 @@ async fn run_step(
     let mut waiting_names = names.to_vec();
     while !waiting_names.is_empty() {
         let select_nodes = async || select_stoppable_nodes(&waiting_names, client).await;
-        let selected_names = wait_for_volumes(timeout, select_nodes).await?;
+        let mut selected_names = wait_for_volumes(timeout, select_nodes).await?;
+        selected_names.truncate(MAX_CONCURRENT_RESTART_COUNT);
         waiting_names.retain(|name| !selected_names.contains(name));
         let restarts = JoinSet::from_iter(selected_names.into_iter().map(|name| {
             let client = client.clone();

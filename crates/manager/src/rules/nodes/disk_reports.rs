@@ -132,7 +132,9 @@ impl Disks {
         nodes: &Nodes,
         recovery: &Recovery,
         node: &Node,
+        known_counter: Option<u64>,
     ) -> Permissions {
+        let iter_controllers = || nodes.iter_unknown_controllers(node, known_counter);
         let is_kept = |duplicate: &&DuplicateDisk| {
             (recovery.count_volumes() > 0
                 || self.by_id.get(&duplicate.id).is_some_and(|disk| disk.record.is_restored()))
@@ -171,8 +173,12 @@ impl Disks {
                 .iter()
                 .filter_map(|disk| Some((disk.id, disk.owner.clone()?)))
                 .collect(),
-            controller_serials: nodes.list_controller_serials(node),
-            controller_hosts: nodes.list_controller_hosts(node),
+            controller_serials: iter_controllers()
+                .map(|record| (record.name.clone(), record.serial))
+                .collect(),
+            controller_hosts: iter_controllers()
+                .map(|record| (record.name.clone(), record.get_host()))
+                .collect(),
             export_names: Default::default(),
         }
     }

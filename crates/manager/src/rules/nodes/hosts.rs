@@ -49,20 +49,18 @@ impl Nodes {
         records.filter(|record| record.role == NodeRole::Controller && !record.is_removed())
     }
 
-    /// See [`pipevol_api::Permissions::controller_serials`].
-    pub(super) fn list_controller_serials(&self, node: &Node) -> BTreeMap<String, u64> {
-        match node.record.role {
-            NodeRole::Replica => {
-                self.iter_controllers().map(|record| (record.name.clone(), record.serial)).collect()
-            }
-            _ => BTreeMap::new(),
-        }
-    }
-
-    /// See [`pipevol_api::Permissions::controller_hosts`].
-    pub(super) fn list_controller_hosts(&self, node: &Node) -> BTreeMap<String, ControllerHost> {
-        let controllers = self.iter_controllers().filter(|_| node.record.role == NodeRole::Replica);
-        controllers.map(|record| (record.name.clone(), record.get_host())).collect()
+    /// The controller nodes that the [`pipevol_api::Permissions`] of `node` must list. The node keeps them, so
+    /// there are none if its assignments of `known_counter` had the current ones.
+    pub(super) fn iter_unknown_controllers(
+        &self,
+        node: &Node,
+        known_counter: Option<u64>,
+    ) -> impl Iterator<Item = &NodeRecord> {
+        let (revision, first_counter) = node.controllers_revision;
+        let is_known =
+            revision == self.controllers_revision && known_counter >= Some(first_counter);
+        let is_listed = node.record.role == NodeRole::Replica && !is_known;
+        is_listed.then(|| self.iter_controllers()).into_iter().flatten()
     }
 
     /// `hosts` is from replica node `name`, and is empty if it has not changed.

@@ -58,6 +58,8 @@ pub struct Nodes {
     /// Some controller node's host has changed since `hosts_announced_at`.
     has_unannounced_hosts: bool,
     hosts_announced_at: Option<Instant>,
+    /// Increases with each change of a controller node's record.
+    controllers_revision: u64,
 }
 
 impl Deref for Nodes {
@@ -78,6 +80,7 @@ impl Nodes {
             changed_nodes: BTreeSet::new(),
             has_unannounced_hosts: false,
             hosts_announced_at: None,
+            controllers_revision: 0,
         }
     }
 
@@ -142,7 +145,7 @@ impl Nodes {
     /// Every response lists the standbys, so that must not take a pass over all nodes.
     fn index_node(&mut self, name: &str) {
         let record = &self.by_name[name].record;
-
+        self.controllers_revision += u64::from(record.role == NodeRole::Controller);
         if record.is_removed() {
             self.standby_addresses.remove(name);
         } else if record.role == NodeRole::Manager && name != self.leader_name {
@@ -153,8 +156,12 @@ impl Nodes {
     /// Gives the node's assignments a new version, and returns its counter.
     pub fn notify_node(&mut self, name: &str) -> u64 {
         self.changed_nodes.insert(name.into());
+        let revision = self.controllers_revision;
         let node = self.get_node_mut(name);
         node.assignments_counter += 1;
+        if node.controllers_revision.0 != revision {
+            node.controllers_revision = (revision, node.assignments_counter);
+        }
         node.assignments_counter
     }
 

@@ -22,6 +22,9 @@ pub struct Node {
     /// The number of events of the current incarnation that have been recorded.
     pub event_count: u64,
     pub assignments_counter: u64,
+    /// The revision of the controller nodes' records at the last change of the assignments, and the first
+    /// `assignments_counter` that had it.
+    pub controllers_revision: (u64, u64),
     pub disks: BTreeSet<DiskId>,
     /// The ids of its last [duplicates](Self::list_duplicate_disks). Like its evidence, they outlast a session.
     pub unused_disks: BTreeSet<DiskId>,
@@ -51,6 +54,7 @@ impl Node {
             state_changed_at: now,
             event_count: 0,
             assignments_counter: 0,
+            controllers_revision: (0, 0),
             disks: BTreeSet::new(),
             unused_disks: BTreeSet::new(),
             volumes: BTreeSet::new(),
