@@ -74,6 +74,18 @@ impl StageWindow {
         self.intervals.truncate(INTERVAL_COUNT);
     }
 
+    /// The count of the samples of `stage`, and their mean if each counts as at most `max_sample`.
+    pub fn compute_capped_mean(&self, stage: Stage, max_sample: Duration) -> (u64, Duration) {
+        let samples = self.intervals.iter().flatten().filter(|((_, other), _)| *other == stage);
+        let (mut count, mut total_us) = (0, 0);
+        for bucket in samples.flat_map(|(_, histogram)| histogram.iter_recorded()) {
+            let sample_us = bucket.value_iterated_to().min(max_sample.as_micros() as u64);
+            count += u64::from(bucket.count_at_value());
+            total_us += u64::from(bucket.count_at_value()) * sample_us;
+        }
+        (count, Duration::from_micros(total_us / count.max(1)))
+    }
+
     /// Omits idle volumes, and is empty for an idle node, whose heartbeats then need no report.
     pub fn build_reports(&self) -> Vec<StageReport> {
         let samples = self.intervals.iter().flatten();

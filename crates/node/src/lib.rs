@@ -9,6 +9,7 @@ mod link_timer;
 mod memory_size;
 mod replica;
 mod stage_reporter;
+mod ticks;
 
 pub use controller::{ControllerError, HANDOVER_FORMAT, ProcessReplacer, run_controller};
 pub use health::HealthListenError;

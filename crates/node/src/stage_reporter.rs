@@ -6,17 +6,22 @@ use pipevol_api::NodeAgent;
 use pipevol_io::{StageRegistry, StageWindow};
 use tokio::task::JoinSet;
 
-/// Reports until the result is dropped.
-pub fn start_stage_reporter(registry: &StageRegistry, agent: &NodeAgent) -> JoinSet<Infallible> {
-    JoinSet::from_iter([report_stages(registry.clone(), agent.clone())])
-}
+use crate::ticks::sleep_until_tick;
 
-async fn report_stages(registry: StageRegistry, agent: NodeAgent) -> Infallible {
-    let mut window = StageWindow::default();
-    loop {
-        tokio::time::sleep(StageWindow::INTERVAL).await;
-        window.collect_interval(&registry);
-        let stages = window.build_reports();
-        agent.update_report_lazily(|report| report.stages = stages);
-    }
+/// Reports until the result is dropped. `observe_window` runs after each interval.
+pub fn start_stage_reporter(
+    registry: &StageRegistry,
+    agent: &NodeAgent,
+    mut observe_window: impl FnMut(&StageWindow) + Send + 'static,
+) -> JoinSet<Infallible> {
+    let (registry, agent, mut window) = (registry.clone(), agent.clone(), StageWindow::default());
+    JoinSet::from_iter([async move {
+        loop {
+            sleep_until_tick(StageWindow::INTERVAL).await;
+            window.collect_interval(&registry);
+            observe_window(&window);
+            let stages = window.build_reports();
+            agent.update_report_lazily(|report| report.stages = stages);
+        }
+    }])
 }

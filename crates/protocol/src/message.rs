@@ -63,6 +63,8 @@ pub enum Response {
     ChannelJoined,
     /// The replica sends nothing more on this channel. Since protocol 6.
     LeaveChannel,
+    /// Whether the node's threads wait for CPU time. It precedes a `Pong` if that has changed. Since protocol 6.
+    CpuShortage(bool),
 }
 
 /// The recent traffic of all replicas on the sender's node, and on its disk.

@@ -117,6 +117,8 @@ pub enum SlownessCause {
     /// Requests that need no disk I/O are late too.
     Link,
     Disk,
+    /// As `Link`, while the replica's node reports that it lacks CPU time.
+    Cpu,
 }
 
 /// Counters start at zero when the controller starts.

@@ -163,6 +163,7 @@ impl Versioned for Response {
             Self::Load(_)
             | Self::Flushed(_)
             | Self::Stopping
+            | Self::CpuShortage(_)
             | Self::ChannelJoined
             | Self::LeaveChannel => ProtocolVersion::V6,
             Self::Store(StoreResponse::Reply { reply, .. }) => reply.get_min_version(),

@@ -23,6 +23,7 @@ use super::inheritance::{
 use super::listener::{ClientSocket, Listener, SocketDirectory};
 use super::nbd_negotiation::NbdServer;
 use super::vhost_server::VhostServer;
+use crate::ticks::sleep_until_tick;
 
 /// For each export. A connection counts until its last request has completed.
 pub const MAX_CONNECTION_COUNT: usize = 64;
@@ -219,7 +220,7 @@ impl Export {
     fn open(spec: ExportSpec, set: &ExportSet, inherited: Option<InheritedListener>) -> Self {
         let (socket_path, credential) = (set.build_socket_path(&spec), set.credential.clone());
         let (socket_dir, socket_check_timer) =
-            (set.socket_dir.clone(), Box::pin(sleep(SOCKET_CHECK_INTERVAL)));
+            (set.socket_dir.clone(), Box::pin(sleep_until_tick(SOCKET_CHECK_INTERVAL)));
         let listener = bind_listener(&spec, &socket_path, &socket_dir, &credential, inherited);
         let permits = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT));
         let server = match spec.frontend {
@@ -275,7 +276,7 @@ impl Export {
                 Ok(listener @ Listener::Unix(..))
                     if self.socket_check_timer.as_mut().poll(context).is_ready() =>
                 {
-                    self.socket_check_timer.set(sleep(SOCKET_CHECK_INTERVAL));
+                    self.socket_check_timer.set(sleep_until_tick(SOCKET_CHECK_INTERVAL));
                     if !listener.is_unlinked() {
                         continue;
                     }

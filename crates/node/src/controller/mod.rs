@@ -155,7 +155,7 @@ pub async fn run_controller(
     }
     let _health_server = start_health_server(config.health_listen, &context.agent).await?;
     let _stage_reporter =
-        start_stage_reporter(context.event_loops.get_stage_registry(), &context.agent);
+        start_stage_reporter(context.event_loops.get_stage_registry(), &context.agent, |_| {});
     let agent = context.agent.clone();
     let tls = context.credential.build_server_config(allow_role(NodeRole::Controller));
     let mut supervisor = Supervisor::start(context, cache, inheritance.unwrap_or_default());

@@ -24,6 +24,7 @@ use super::handover::StepOrder;
 use super::handshake_runtime::get_handshake_runtime;
 use super::inheritance::{InheritedExport, InheritedVolume};
 use super::supervisor::VersionGuard;
+use crate::ticks::find_next_tick;
 
 /// The manager derives rates from the counters in successive heartbeats, so they must be recent.
 const BUSY_REPORT_INTERVAL: Duration = Duration::from_millis(50);
@@ -323,8 +324,10 @@ impl VolumeTask {
         let is_busy = previous.is_some_and(|previous| previous.counters != report.counters);
         let interval = if is_busy { BUSY_REPORT_INTERVAL } else { IDLE_REPORT_INTERVAL };
         let pending_at = self.next_report_at.filter(|report_at| !is_busy && now < *report_at);
-        self.next_report_at =
-            self.data_path.has_clients().then(|| pending_at.unwrap_or(now + interval));
+        self.next_report_at = self
+            .data_path
+            .has_clients()
+            .then(|| pending_at.unwrap_or_else(|| find_next_tick(now, interval)));
     }
 }
 

@@ -16,6 +16,7 @@ use tokio::sync::Notify;
 use super::data_directory::DataDirectory;
 use super::disk_monitor::DiskMonitor;
 use super::run_blocking;
+use crate::ticks::sleep_until_tick;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// The time between checks while they contradict the reported state.
@@ -31,8 +32,10 @@ pub(super) async fn run_health_checks(monitor: Arc<DiskMonitor>, agent: NodeAgen
     let (mut probed_at, mut contradiction_count) = (Instant::now(), 0);
     loop {
         let is_confirming = contradiction_count > 0;
-        tokio::time::sleep(if is_confirming { CONFIRMATION_INTERVAL } else { CHECK_INTERVAL })
-            .await;
+        match is_confirming {
+            true => tokio::time::sleep(CONFIRMATION_INTERVAL).await,
+            false => sleep_until_tick(CHECK_INTERVAL).await,
+        }
         let needs_probe = monitor.directory.disk.take_recent_error()
             || is_confirming
             || monitor.get_fault().is_some()
@@ -63,7 +66,7 @@ pub(super) async fn run_witness_checks(
     let (mut has_failed, mut is_resizing, mut lacked_ring) = (false, false, None);
     loop {
         if !is_resizing {
-            tokio::time::sleep(if has_failed { CHECK_INTERVAL } else { WITNESS_CHECK_INTERVAL })
+            sleep_until_tick(if has_failed { CHECK_INTERVAL } else { WITNESS_CHECK_INTERVAL })
                 .await;
         }
         let (disk, max_bytes) = (monitor.clone(), max_ring_bytes.load(Ordering::Relaxed));

@@ -21,6 +21,7 @@ use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::task::JoinSet;
 
 use super::ReplicaError;
+use super::cpu_shortage::CpuMonitor;
 use super::deletions::{RunningDeletions, is_volume_live};
 use super::disk_opener::OpenedDisk;
 use super::disk_set::{DiskChange, DiskSet};
@@ -39,6 +40,7 @@ pub(super) struct ReplicaHost {
     index_cache: IndexCache,
     is_cache_size_configured: bool,
     link_meter: LoadMeter,
+    cpu_monitor: CpuMonitor,
     channel_permits: Arc<Semaphore>,
     agent: NodeAgent,
     credential: TlsCredential,
@@ -71,6 +73,7 @@ impl ReplicaHost {
             index_cache: IndexCache::new(config.index_cache_bytes.unwrap_or(MIN_INDEX_CACHE_BYTES)),
             is_cache_size_configured: config.index_cache_bytes.is_some(),
             link_meter: LoadMeter::default(),
+            cpu_monitor: CpuMonitor::default(),
             channel_permits: create_channel_permits(),
             assignments: agent.get_assignments(),
             agent,
@@ -108,11 +111,8 @@ impl ReplicaHost {
     }
 
     /// Reports until the result is dropped.
-    pub fn start_stage_reporter(&self) -> JoinSet<Infallible> {
-        crate::stage_reporter::start_stage_reporter(
-            self.event_loops.get_stage_registry(),
-            &self.agent,
-        )
+    pub fn start_reporters(&self) -> JoinSet<Infallible> {
+        self.cpu_monitor.start_reporters(self.event_loops.get_stage_registry(), &self.agent)
     }
 
     pub fn route_link(&mut self, link: AcceptedLink) {
@@ -174,6 +174,7 @@ impl ReplicaHost {
             load_meters: LoadMeters {
                 link: self.link_meter.clone(),
                 disk: monitor.load_meter.clone(),
+                lacks_cpu: self.cpu_monitor.lacks_cpu.clone(),
             },
             space_budget: monitor.space_budget.clone(),
             directory_locks: monitor.directory_locks.clone(),

@@ -3,6 +3,7 @@
 //! Tokio accepts links and follows the manager's assignments. Each link then moves to the event
 //! loop of its store's [`shard_task::ShardTask`], which is the whole data path.
 
+mod cpu_shortage;
 mod data_directory;
 mod deletions;
 mod descriptor_budget;
@@ -108,7 +109,7 @@ pub async fn run_replica(
     let mut assignments = agent.subscribe_assignments();
     let mut host = ReplicaHost::new(&config, disk_set, agent, credential, inventory);
     disks.opened.into_iter().for_each(|disk| host.serve_disk(disk));
-    let _stage_reporter = host.start_stage_reporter();
+    let _reporters = host.start_reporters();
     let mut retry_timer = tokio::time::interval(DELETION_RETRY_INTERVAL);
     loop {
         tokio::select! {

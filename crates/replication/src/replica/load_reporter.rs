@@ -1,5 +1,7 @@
 //! Adds one replica's traffic to its node's meters, and reports their totals to a controller that copies.
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
 use pipevol_protocol::{
@@ -19,6 +21,8 @@ pub struct LoadMeters {
     /// One for the node.
     pub link: LoadMeter,
     pub disk: LoadMeter,
+    /// One for the node. See [`pipevol_protocol::Response::CpuShortage`].
+    pub lacks_cpu: Arc<AtomicBool>,
 }
 
 /// The counts are those since the last update.

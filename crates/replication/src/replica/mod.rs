@@ -9,6 +9,7 @@ mod pending_flushes;
 mod received_request;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use pipevol_protocol::{
@@ -77,6 +78,7 @@ struct Session {
     /// Send only what this version has.
     version: ProtocolVersion,
     is_open: bool,
+    has_reported_cpu_shortage: bool,
     /// That of the last mutation in the store.
     last_sequence: Sequence,
     flushes: PendingFlushes,
@@ -329,6 +331,17 @@ impl ReplicaShard {
         self.store.as_mut().expect("a session or a store event implies a store")
     }
 
+    fn answer_ping(&mut self) {
+        let lacks_cpu = self.config.load_meters.lacks_cpu.load(Ordering::Relaxed);
+        if let Some(session) = &mut self.session
+            && session.version >= ProtocolVersion::V6
+            && std::mem::replace(&mut session.has_reported_cpu_shortage, lacks_cpu) != lacks_cpu
+        {
+            self.send_response(Response::CpuShortage(lacks_cpu));
+        }
+        self.send_response(Response::Pong);
+    }
+
     fn execute_request(
         &mut self,
         now: Instant,
@@ -352,7 +365,7 @@ impl ReplicaShard {
             }
             Request::AllowPolling => {}
             Request::SetBackgroundViews(views) => self.load_reporter.background_views = views,
-            Request::Ping => self.send_response(Response::Pong),
+            Request::Ping => self.answer_ping(),
             Request::Flush { through, round } => {
                 self.get_store().handle_request(now, StoreRequest::Sync { through });
                 self.session

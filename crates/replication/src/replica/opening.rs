@@ -55,6 +55,7 @@ impl ReplicaShard {
             link_number,
             version,
             is_open: false,
+            has_reported_cpu_shortage: false,
             last_sequence,
             flushes,
         });

@@ -90,6 +90,11 @@ pub(super) enum Symptom {
 }
 
 impl Symptom {
+    /// Whether a pause of the whole node, or a queue for its cores, can cause it.
+    pub fn may_be_cpu_shortage(self) -> bool {
+        !matches!(self, Self::WriteBacklog | Self::LateSync)
+    }
+
     pub fn get_cause(self) -> SlownessCause {
         match self {
             Self::Silence | Self::LatePing | Self::SlowLink => SlownessCause::Link,
@@ -133,6 +138,8 @@ pub(super) struct ExcessLatency {
     pub has_slow_link: bool,
     /// Pings up to this excess wait behind the shard's own writes, as a comparison has shown at this time.
     pub queueing_delay: Option<(Duration, Instant)>,
+    /// See [`pipevol_protocol::Response::CpuShortage`]. Its late pings then show no fault of the link.
+    pub lacks_cpu: bool,
 }
 
 /// Whether a ping with `excess` is late beside the other members' `reference_round_trip`.
@@ -156,6 +163,7 @@ impl ExcessLatency {
             late_pings_since: None,
             has_slow_link: false,
             queueing_delay: None,
+            lacks_cpu: false,
         }
     }
 
@@ -183,8 +191,16 @@ impl ExcessLatency {
         self.latencies.peak = self.latencies.peak.div_f64(divisor);
     }
 
+    /// Whether it needs frequent pings. Those would take the remaining CPU time of a node that lacks it.
     pub fn is_awaited(&self) -> bool {
-        self.excess.find_longest() >= AWAITED_THRESHOLD || self.late_pings_since.is_some()
+        !self.lacks_cpu
+            && (self.excess.find_longest() >= AWAITED_THRESHOLD || self.late_pings_since.is_some())
+    }
+
+    /// The excess that each of its last few pings had, if that is late beside `reference`.
+    pub fn find_standing_delay(&self, reference: &Latencies) -> Option<Duration> {
+        let excess = self.latencies.standing_ping.saturating_sub(self.distance?);
+        is_late_ping(excess, reference.standing_ping).then_some(excess)
     }
 
     pub fn reset_late_pings(&mut self) {
@@ -213,7 +229,7 @@ impl ExcessLatency {
 
         let queueing_delay = self.queueing_delay.map_or(Duration::ZERO, |(delay, _)| delay);
         // Every one of its pings must be late, so one late ping of another member must not excuse them all.
-        if is_late_ping(ping, reference.standing_ping) && ping > queueing_delay {
+        if is_late_ping(ping, reference.standing_ping) && ping > queueing_delay && !self.lacks_cpu {
             self.late_pings_since.get_or_insert(now);
         } else {
             self.reset_late_pings();

@@ -290,6 +290,10 @@ impl ShardController {
             }
             Response::Flushed(round) if is_open => self.replicas.handle_flushed(index, round),
             Response::Stopping if is_open => self.handle_stop_notice(now, index),
+            Response::CpuShortage(lacks_cpu) if is_open => {
+                state.latency.lacks_cpu = lacks_cpu;
+                Ok(())
+            }
             Response::Pong if is_open => self.handle_pong(now, index),
             Response::Store(StoreResponse::Progress(progress)) if is_open => {
                 self.record_progress(now, index, progress);

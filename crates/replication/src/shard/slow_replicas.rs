@@ -27,6 +27,9 @@ const ACCEPTANCE_LIFETIME: Duration = Duration::from_secs(10);
 /// Longer than the interval of a node's heartbeats, so that the manager sees it.
 const SLOWNESS_LIFETIME: Duration = Duration::from_secs(3);
 
+/// A node that has lacked CPU time pauses again for this long, and each pause precedes its report.
+const CPU_SHORTAGE_LIFETIME: Duration = Duration::from_secs(30);
+
 /// The machine's cores are oversubscribed while the checks run this late on average. Any thread can then wait far
 /// longer than another has yet, so a short silence is tolerated.
 const MAX_MEAN_CHECK_DELAY: Duration = Duration::from_micros(600);
@@ -48,7 +51,9 @@ pub(super) struct SlowHistory {
     has_open_incident: bool,
     /// During those incidents.
     pub eviction_count: u32,
+    last_symptom: Option<Symptom>,
     last_symptom_at: Option<Instant>,
+    cpu_shortage_at: Option<Instant>,
     short_silence_at: Option<Instant>,
     slowness: Option<(Slowness, Instant)>,
     pub distance: Distance,
@@ -62,6 +67,18 @@ impl SlowHistory {
 
     pub fn has_recent_symptom(&self, now: Instant) -> bool {
         is_recent(self.last_symptom_at, now, self.get_probation())
+    }
+
+    pub fn has_recent_cpu_shortage(&self, now: Instant) -> bool {
+        is_recent(self.cpu_shortage_at, now, CPU_SHORTAGE_LIFETIME)
+    }
+
+    /// The incidents that the shortage explains do not extend the probation.
+    fn record_cpu_shortage(&mut self, now: Instant) {
+        self.cpu_shortage_at = Some(now);
+        if self.last_symptom.is_some_and(Symptom::may_be_cpu_shortage) {
+            (self.incident_count, self.eviction_count) = (0, 0);
+        }
     }
 
     /// The value changes only with its cause or its power of two, since each change is a report.
@@ -78,7 +95,8 @@ impl SlowHistory {
         self.slowness.filter(|(_, time)| now < *time + SLOWNESS_LIFETIME).map(|(value, _)| value)
     }
 
-    fn record_symptom(&mut self, now: Instant) {
+    fn record_symptom(&mut self, now: Instant, symptom: Symptom) {
+        self.last_symptom = Some(symptom);
         if !is_recent(self.last_symptom_at.replace(now), now, INCIDENT_LIFETIME) {
             (self.incident_count, self.eviction_count) = (0, 0);
         }
@@ -235,6 +253,9 @@ impl SlowReplicas {
                 is_marked,
                 reference.ping,
             );
+            if link.latency.lacks_cpu {
+                history.record_cpu_shortage(now);
+            }
             let short_silence_at = history.short_silence_at;
             let input = CheckInput {
                 now,
@@ -244,6 +265,7 @@ impl SlowReplicas {
                 reference,
                 tolerates_short_silence: !(is_dispensable || is_learner)
                     || self.mean_check_delay > MAX_MEAN_CHECK_DELAY
+                    || history.has_recent_cpu_shortage(now)
                     || short_silence_at
                         .is_some_and(|at| RARE_SILENCE_INTERVALS.contains(&(now - at))),
                 is_sync_awaited: clients.awaits_sync || is_learner,
@@ -259,16 +281,25 @@ impl SlowReplicas {
             }
             let Some(symptom) = latency.symptom else {
                 history.has_open_incident &= latency.excess.write >= SILENCE_TIMEOUT;
+                // The member stays. If the delay lasts, the manager moves it, which keeps every copy.
+                if let Some(delay) = latency.find_standing_delay(&reference)
+                    && latency.lacks_cpu
+                    && clients.has_recent_request
+                {
+                    history.record_slowness(now, SlownessCause::Cpu, delay);
+                }
                 continue;
             };
-            history.record_symptom(now);
-            history.record_slowness(now, symptom.get_cause(), latency.excess.find_longest());
+            history.record_symptom(now, symptom);
+            let is_cpu_shortage = latency.lacks_cpu && symptom.may_be_cpu_shortage();
+            let cause = if is_cpu_shortage { SlownessCause::Cpu } else { symptom.get_cause() };
+            history.record_slowness(now, cause, latency.excess.find_longest());
             // A member that must stay is only marked, unless its requests make no progress. The status then names it.
             let is_stalled =
                 !is_accepted && matches!(symptom, Symptom::Silence | Symptom::WriteStall);
             peer.detector.slow_verdict =
                 (is_dispensable || is_stalled).then_some(match symptom.get_cause() {
-                    SlownessCause::Link => Verdict::SlowLink,
+                    SlownessCause::Link | SlownessCause::Cpu => Verdict::SlowLink,
                     SlownessCause::Disk => Verdict::SlowDisk,
                 });
         }

@@ -286,6 +286,12 @@ impl Cluster {
         replica.disk.set_faults(&mut context.environment, faults);
     }
 
+    /// Sets only what the running process reports. [`Self::pause_node`] takes its CPU time.
+    pub fn set_cpu_shortage(&mut self, node: NodeId, lacks_cpu: bool) {
+        tracing::trace!("fault: {node} has lacks_cpu {lacks_cpu}");
+        self.get_replica(node).0.set_cpu_shortage(lacks_cpu);
+    }
+
     /// Lets other files fill the disk up to `available_bytes`. `None` removes those files.
     pub fn limit_free_space(&mut self, node: NodeId, available_bytes: Option<u64>) {
         tracing::trace!("fault: {node} has {available_bytes:?} bytes available");

@@ -105,6 +105,11 @@ impl ReplicaNode {
         process.links.values().flat_map(LinkEnd::iter_routes).chain([process.agent.route]).collect()
     }
 
+    pub fn set_cpu_shortage(&self, lacks_cpu: bool) {
+        let process = self.process.as_ref().expect("the node is running");
+        process.load_meters.lacks_cpu.store(lacks_cpu, std::sync::atomic::Ordering::Relaxed);
+    }
+
     pub fn begin_shutdown(&mut self, context: &mut Context) {
         let Some(process) = &mut self.process else { return };
         process.is_stopping = true;

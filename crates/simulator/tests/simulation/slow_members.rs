@@ -276,6 +276,71 @@ fn short_silence_is_tolerated_while_the_controller_waits_for_cores() -> CheckRes
 }
 
 #[test]
+fn member_that_lacks_cpu_time_stays_until_a_pause_of_400_ms() -> CheckResult {
+    let mut simulation = start_volume(ClusterConfig::default())?;
+    simulation.cluster.set_cpu_shortage(SLOW_NODE, true);
+    set_delay(&mut simulation, 10 * MILLISECOND);
+    run_load(&mut simulation, 3 * SECOND)?;
+    let slowness = simulation.get_replica_status(SLOW_NODE).slowness;
+    assert_eq!(slowness.map(|slowness| slowness.cause), Some(SlownessCause::Cpu));
+    set_delay(&mut simulation, Duration::ZERO);
+    simulation.cluster.set_cpu_shortage(SLOW_NODE, false);
+    for _ in 0..3 {
+        run_pause(&mut simulation, 250 * MILLISECOND)?;
+    }
+    assert_eq!(simulation.get_eviction_count(), 0);
+    simulation.cluster.set_cpu_shortage(SLOW_NODE, true);
+    for eviction_count in 1..4 {
+        assert!(run_pause(&mut simulation, SECOND)? <= 500 * MILLISECOND);
+        assert_members(&simulation, &REPLICAS);
+        assert_eq!(simulation.get_eviction_count(), eviction_count);
+    }
+    simulation.check_recovery()
+}
+
+#[test]
+fn learner_joins_once_a_cpu_shortage_explains_its_delay() -> CheckResult {
+    let mut simulation = start_volume(ClusterConfig::default())?;
+    set_delay(&mut simulation, 10 * MILLISECOND);
+    for lacks_cpu in [false, true, false] {
+        simulation.cluster.set_cpu_shortage(SLOW_NODE, lacks_cpu);
+        run_load(&mut simulation, 2 * SECOND)?;
+        assert_members(&simulation, &REPLICAS[usize::from(!lacks_cpu)..]);
+    }
+    Ok(())
+}
+
+#[test]
+fn cpu_shortage_excuses_no_stalled_sync() -> CheckResult {
+    let config = ClusterConfig { added_staging_chunk_count: 400, ..Default::default() };
+    let mut simulation = start_volume(config)?;
+    simulation.cluster.set_cpu_shortage(SLOW_NODE, true);
+    set_delay(&mut simulation, 10 * MILLISECOND);
+    let faults = DiskFaults { stalls_syncs: true, ..Default::default() };
+    simulation.cluster.set_disk_faults(SLOW_NODE, faults);
+    assert!(run_load(&mut simulation, 3 * SECOND)?.get_longest() < 1200 * MILLISECOND);
+    assert_members(&simulation, &REPLICAS[1..]);
+    Ok(())
+}
+
+#[test]
+fn member_that_keeps_lacking_cpu_time_is_moved_without_losing_a_copy() -> CheckResult {
+    let manager_policy = ManagerPolicy { replacement_grace_ms: 3000, ..Default::default() };
+    let config = ClusterConfig { replica_node_count: 4, manager_policy, ..Default::default() };
+    let mut simulation = start_volume(config)?;
+    let slow_node = simulation.cluster.list_member_nodes(VOLUME)[0];
+    simulation.cluster.set_cpu_shortage(slow_node, true);
+    let delay = NetworkFaults { constant_delay: 10 * MILLISECOND, ..Default::default() };
+    simulation.cluster.set_network_faults(slow_node, delay);
+    while simulation.cluster.list_member_nodes(VOLUME).contains(&slow_node) {
+        assert!(simulation.cluster.get_time() < 20 * SECOND, "the member was not moved");
+        run_load(&mut simulation, 100 * MILLISECOND)?;
+        assert!(simulation.cluster.list_member_nodes(VOLUME).len() >= 3);
+    }
+    simulation.check_recovery()
+}
+
+#[test]
 fn paused_member_costs_100_ms_just_after_another_has_joined_again() -> CheckResult {
     let mut simulation = start_volume(ClusterConfig::default())?;
     run_pause(&mut simulation, SECOND)?;

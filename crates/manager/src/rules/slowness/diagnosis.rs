@@ -25,6 +25,8 @@ pub(super) enum Symptom {
     /// Holds the excess latency.
     LateDisk(Duration),
     LateLink(Duration),
+    /// The same, while the node reports that it lacks CPU time.
+    CpuShortage(Duration),
     /// A controller's writes take this long on every replica.
     LongRoundTrips(Duration),
 }
@@ -51,6 +53,10 @@ impl Symptom {
                     format_time(time)
                 )
             }
+            Self::CpuShortage(time) => format!(
+                "its host lacks CPU time, and it answers up to {} after other replicas",
+                format_time(time)
+            ),
             Self::LateLink(time) => {
                 format!("it answers up to {} after other replicas", format_time(time))
             }
@@ -116,15 +122,20 @@ impl<'a> DiskVotes<'a> {
 /// device, so its pings are late too, and only the node's own measurement shows the cause then.
 fn select_symptom(symptoms: Vec<Symptom>, has_slow_device: bool) -> Option<Symptom> {
     let delays = Vec::from_iter(symptoms.iter().filter_map(|symptom| match *symptom {
-        Symptom::LateLink(delay) => Some((delay, true)),
-        Symptom::LateDisk(delay) => Some((delay, false)),
+        Symptom::LateLink(delay) => Some((delay, SlownessCause::Link)),
+        Symptom::LateDisk(delay) => Some((delay, SlownessCause::Disk)),
+        Symptom::CpuShortage(delay) => Some((delay, SlownessCause::Cpu)),
         _ => None,
     }));
-    let Some(&(delay, _)) = delays.iter().max() else { return symptoms.first().copied() };
-    let link_count = delays.iter().filter(|(_, is_link)| *is_link).count();
-    Some(match 2 * link_count > delays.len() && !has_slow_device {
-        true => Symptom::LateLink(delay),
-        false => Symptom::LateDisk(delay),
+    let Some(delay) = delays.iter().map(|(delay, _)| *delay).max() else {
+        return symptoms.first().copied();
+    };
+    let is_majority =
+        |cause| 2 * delays.iter().filter(|(_, other)| *other == cause).count() > delays.len();
+    Some(match () {
+        _ if is_majority(SlownessCause::Cpu) => Symptom::CpuShortage(delay),
+        _ if is_majority(SlownessCause::Link) && !has_slow_device => Symptom::LateLink(delay),
+        _ => Symptom::LateDisk(delay),
     })
 }
 
@@ -146,6 +157,7 @@ fn find_symptom(cluster: &Cluster, volume: &Volume, disk: DiskId) -> Option<Symp
     Some(match slowness.cause {
         SlownessCause::Link => Symptom::LateLink(excess_latency),
         SlownessCause::Disk => Symptom::LateDisk(excess_latency),
+        SlownessCause::Cpu => Symptom::CpuShortage(excess_latency),
     })
 }
 
@@ -208,7 +220,7 @@ pub(super) fn locate_faults(
             Some(symptom) if votes.is_slow() => {
                 slow_disks.entry(node).or_default().push((disk, symptom));
             }
-            None | Some(Symptom::LateDisk(_)) => {}
+            None | Some(Symptom::LateDisk(_) | Symptom::CpuShortage(_)) => {}
             Some(_) => votes.iter_accusers().for_each(|controller| {
                 contradictions.entry(controller).or_default().insert(node);
             }),
@@ -221,7 +233,7 @@ pub(super) fn locate_faults(
     for (node, disks) in slow_disks {
         let symptom = disks.iter().map(|(_, symptom)| *symptom).max().expect("a disk was added");
         // One link serves all of a node's disks, and several disks rarely fail together.
-        let is_node_slow = matches!(symptom, Symptom::LateLink(_))
+        let is_node_slow = matches!(symptom, Symptom::LateLink(_) | Symptom::CpuShortage(_))
             || (disks.len() >= 2 && disks.len() == cluster.nodes[node].disks.len());
         if is_node_slow {
             add_finding(Subject::ReplicaNode(node.into()), symptom);
