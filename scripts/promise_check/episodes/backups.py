@@ -6,14 +6,20 @@ import time
 from harness import report_progress, wait_until
 from harness.s3_server import start_s3_server
 
+from .. import store_files
 from ..episode import Context, register_episode
+from ..history import Kind, Operation, Outcome
 from ..history_checker import check_equal_images
 from ..promises import Promise, require_condition
+from ..sectors import SECTORS_PER_MIB
+from ..volume import RecordedVolume
 from .random_faults import inject_process_fault
 
 TARGET_ARGUMENTS = "--target", "offsite"
 VOLUME_MIB = 32
 JOB_TIMEOUT_S = 150
+# A restore resumes only at the start of a region.
+REGION_MIB, REGION_COUNT = 1024, 4
 # The name of the S3 server in a partition.
 S3_NODE = "s3"
 
@@ -147,3 +153,49 @@ def cut_power_during_restore(context: Context) -> None:
     cluster.start_nodes()
     restored.attach_export()
     check_equal_images(image, restored.read_image(), Promise.BACKUPS, restored.name)
+
+
+def access_regions(volume: RecordedVolume, kind: Kind) -> list[Operation]:
+    """Covers the start of each region. The volume is too large for an image, so nothing is recorded."""
+    offsets_mib = [index * REGION_MIB + mib for index in range(REGION_COUNT) for mib in range(48)]
+    ranges = [range(mib * SECTORS_PER_MIB, (mib + 1) * SECTORS_PER_MIB) for mib in offsets_mib]
+    with volume.wait_for_connection(volume.uris[-1]) as connection:
+        operations = connection.execute_operations([Operation(kind, sectors) for sectors in ranges])
+    for operation in operations:
+        require_condition(operation.outcome is Outcome.OK, Promise.NO_ERROR, str(operation))
+    return operations
+
+
+@register_episode(Promise.BACKUPS, Promise.DURABLE)
+def resume_restore_after_power_loss(context: Context) -> None:
+    """Holds every sync while a restore passes regions, and cuts the power. It must repeat their writes."""
+    cluster = context.start_cluster()
+    source, restored = context.add_volume(), context.add_volume()
+    context.wait_for_feature_level()
+    source.run_command("create", "--size", f"{REGION_COUNT * REGION_MIB}M")
+    source.attach_export()
+    context.encrypts_volumes = False
+    add_target(context, uses_s3=False)
+    writes = access_regions(source, Kind.WRITE)
+    backup_id = cluster.run_logged_command("backup", "create", source.create_snapshot(), *TARGET_ARGUMENTS)
+    source.delete_volume()
+
+    def has_data_files() -> bool:
+        return any(store_files.list_data_files(cluster.get_disk_directory(n)) for n in cluster.replicas)
+
+    wait_until(lambda: not has_data_files(), "the source's files are deleted")
+    cluster.run_logged_command("backup", "restore", backup_id, restored.name, *TARGET_ARGUMENTS, "--no-wait")
+    wait_until(has_data_files, "the restore writes", interval_s=0.001)
+    cluster.pause_nodes("controller-1")
+    with cluster.cut_power_after(cluster.replicas, context.generator, ["controller-1"]):
+        # A restore records its progress every 2 s.
+        time.sleep(2)
+        cluster.resume_nodes("controller-1")
+        time.sleep(5)
+        context.count_mechanism("power loss during a restore", has_running_job(context))
+    cluster.start_nodes()
+    require_completed_jobs(context)
+    restored.attach_export()
+    for write, read in zip(writes, access_regions(restored, Kind.READ), strict=True):
+        require_condition(set(read.read_values or ()) == {write.value}, Promise.BACKUPS, f"lost {write}")
+    restored.delete_volume()
