@@ -13,7 +13,9 @@ import tempfile
 import time
 from pathlib import Path
 
-SAMPLE_INTERVAL_S = 0.5
+from measure_large_volume import compute_p99_ms, format_number
+
+SAMPLE_INTERVAL_S = 1
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("--binary", default="target/release/pipevol")
 parser.add_argument("--disk-directory")
@@ -23,7 +25,9 @@ parser.add_argument("--load", default="--rate 80000 --flush-rate 500 --queue-dep
 parser.add_argument("--duration", type=int, default=60, help="seconds for each case")
 parser.add_argument("--warmup", type=int, default=2, help="seconds before the faults and the measurement")
 parser.add_argument("--case", action="append")
-parser.add_argument("--timeline", action="store_true", help="print the device's work in ten periods")
+parser.add_argument("--fault-duration", type=int, help="seconds after which a case's faults end")
+parser.add_argument("--timeline", action="store_true", help="print each second's write p99 and the device's work")
+parser.add_argument("--stages", action="store_true", help="print the p99 and maximum of slow stages every 10 s")
 parser.add_argument("--command", help="a shell command to run after each case, in the cluster's directory")
 options = parser.parse_args()
 directory = Path(tempfile.mkdtemp(prefix="slow-disk", dir="/dev/shm"))
@@ -36,16 +40,22 @@ def run_command(arguments: str) -> str:
 
 
 def sample_device() -> list[int]:
-    """Returns the device's writes, written sectors, milliseconds of queue and flushes."""
+    """Returns the device's writes, written sectors, milliseconds of queue, flushes, discarded sectors and read sectors,
+    the file system's used MiB, and the ticks that the host has withheld."""
     device = os.stat(options.disk_directory or "/").st_dev
     fields = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat").read_text().split()
-    return [int(fields[index]) for index in (4, 6, 10, 15)]
+    used_mib = shutil.disk_usage(options.disk_directory or "/").used >> 20
+    stolen_ticks = int(Path("/proc/stat").read_text().split()[8])
+    return [*(int(fields[index]) for index in (4, 6, 10, 15, 13, 2)), used_mib, stolen_ticks]
 
 
 def format_device(samples: list[tuple[float, list[int]]]) -> str:
     (start, before), (end, after) = samples[0], samples[-1]
-    writes, sectors, queue_ms, flushes = ((new - old) / (end - start) for new, old in zip(after, before, strict=True))
-    return f"{writes / 1000:.0f}k/{sectors / 2048:.0f}/{flushes:.0f}/{queue_ms / 1000:.0f}"
+    writes, sectors, queue_ms, flushes, discarded, read, allocated, stolen = (
+        (new - old) / (end - start) for new, old in zip(after, before, strict=True))
+    extras = {"d": discarded / 2048, "r": read / 2048, "a": allocated, "s": stolen}
+    return (f"{writes / 1000:.0f}k/{sectors / 2048:.0f}/{flushes:.0f}/{queue_ms / 1000:.0f}"
+            + "".join(f"{key}{value:.0f}" for key, value in extras.items() if abs(value) >= 5))
 
 
 def read_resident_mib(pid: int) -> int:
@@ -54,18 +64,25 @@ def read_resident_mib(pid: int) -> int:
 
 def run_case(bench: str, case: str, pids: dict[str, int]) -> None:
     arguments = f"{bench} --no-prefill --warmup {options.warmup}s --duration {options.duration}s {options.load}"
-    process = subprocess.Popen([options.binary, *arguments.split()], stdout=subprocess.PIPE,
+    process = subprocess.Popen([options.binary, *arguments.split(), "--histogram-interval", "1s"], stdout=subprocess.PIPE,
                                stderr=subprocess.DEVNULL, env=environment)
     time.sleep(options.warmup)
     faults = [fault.strip() for fault in case.split(";") if fault.strip()]
     for fault in faults:
         run_command(f"fault set {fault}")
     samples, peak_mib = [], dict.fromkeys(pids, 0)
+    print("the case starts at", time.strftime("%T"))
     cpu_before, start = sum(time.clock_gettime(~pid << 3 | 2) for pid in pids.values()), time.monotonic()
     while time.monotonic() < start + options.duration - SAMPLE_INTERVAL_S:
         samples.append((time.monotonic(), sample_device()))
         peak_mib = {name: max(peak_mib[name], read_resident_mib(pid)) for name, pid in pids.items()}
-        time.sleep(SAMPLE_INTERVAL_S)
+        while faults and len(samples) - 1 == options.fault_duration:
+            run_command(f"fault clear {faults.pop().split()[0]}")
+        if options.stages and len(samples) % 10 == 9:
+            rows = (line.split() for line in run_command("volume stats main").splitlines())
+            print(len(samples), "s:", *(f"{row[0][0]}{row[0][-1]}.{row[1]} {row[-4]}/{row[-2]}" for row in rows
+                                        if len(row) > 7 and row[-1] == row[-3] == "ms" and float(row[-2]) > 8), sep=" ")
+        time.sleep(max(0, start + len(samples) * SAMPLE_INTERVAL_S - time.monotonic()))
     cores = (sum(time.clock_gettime(~pid << 3 | 2) for pid in pids.values()) - cpu_before) / (time.monotonic() - start)
     report = json.loads(process.communicate()[0])
     for fault in faults:
@@ -79,8 +96,8 @@ def run_case(bench: str, case: str, pids: dict[str, int]) -> None:
     if options.disk_directory:
         print("  device writes/MiB/flushes/queue:", format_device(samples))
     if options.timeline:
-        step = max(len(samples) // 10, 1)
-        print(" ", *(format_device(samples[index:index + step + 1]) for index in range(0, len(samples) - step, step)))
+        print(" ", *(f"{format_number(compute_p99_ms([histogram]))}:{format_device(samples[index:index + 2])}"
+                     for index, histogram in enumerate(report["latency_histograms"][:len(samples) - 1])))
     if options.command:
         subprocess.run(options.command, shell=True, cwd=directory, check=False)
 
