@@ -76,12 +76,14 @@ impl Learner {
         (!remaining.is_zero()).then_some(now + remaining)
     }
 
-    /// Returns whether it has passed its probation.
+    /// Returns whether it has passed its probation. With `has_slower_disk`, the writes do not pause for it, because
+    /// it would fall behind again as a member.
     fn run_check(
         &mut self,
         now: Instant,
         latency: &ExcessLatency,
         sequences: Sequences,
+        has_slower_disk: bool,
         history: &mut SlowHistory,
     ) -> bool {
         let has_late_pings =
@@ -104,7 +106,8 @@ impl Learner {
         // Beside members with idle time, or for a link that stalls, the load is not the cause of the lag.
         let is_loaded =
             sequences.committed < sequences.last && latency.excess.write_stall < SILENCE_TIMEOUT;
-        if has_lag && !latency.is_silent && (is_loaded || self.catch_up == CatchUp::Paced) {
+        let is_assistable = has_lag && !latency.is_silent && !has_slower_disk;
+        if is_assistable && (is_loaded || self.catch_up == CatchUp::Paced) {
             self.update_catch_up(now, sequences);
         } else {
             self.period = None;
@@ -202,6 +205,7 @@ impl ShardController {
 
     /// Runs at each check.
     pub(super) fn check_learners(&mut self, now: Instant) {
+        let has_slow_member = self.replicas.iter_members().any(|member| member.has_slow_writeback);
         for index in (0..self.replicas.peers.len()).rev() {
             let is_needed = !is_dispensable(&self.replicas, &self.replicas.peers[index]);
             let peer = &mut self.replicas.peers[index];
@@ -214,7 +218,9 @@ impl ShardController {
                 committed: self.log.committed_sequence(),
                 held: peer.held,
             };
-            let has_passed = learner.run_check(now, &link.latency, sequences, history);
+            let has_slower_disk = peer.has_slow_writeback && !has_slow_member;
+            let has_passed =
+                learner.run_check(now, &link.latency, sequences, has_slower_disk, history);
             // Lasting redundancy comes before latency, but the writes wait for its lag once it is promoted.
             let must_join = is_needed && !link.latency.is_silent;
             if must_join && link.latency.excess.write >= BACKLOG_TIMEOUT {

@@ -60,6 +60,8 @@ pub(super) struct Peer {
     pub has_deferred_repair: bool,
     /// See [`pipevol_protocol::LoadReport::has_disk_backlog`].
     pub has_disk_backlog: bool,
+    /// See [`Progress::has_slow_writeback`].
+    pub has_slow_writeback: bool,
     pub used_bytes: u64,
     pub shared_bytes: u64,
     pub latencies: ReplicaLatencies,
@@ -217,6 +219,7 @@ impl Peer {
             lacks_repair_space: false,
             has_deferred_repair: false,
             has_disk_backlog: false,
+            has_slow_writeback: false,
             used_bytes: 0,
             shared_bytes: 0,
             latencies: ReplicaLatencies::default(),
@@ -284,6 +287,7 @@ impl Peer {
         self.blocked_since = (self.shortage == SpaceShortage::BlockedChange)
             .then(|| self.blocked_since.unwrap_or(now));
         self.damage_count = progress.damage_count;
+        self.has_slow_writeback = progress.has_slow_writeback;
         if let Some((_, sent_at)) = link.timed_write.take_if(|(last, _)| *last <= self.held) {
             self.latencies.write.record_sample(now - sent_at);
             link.latency.record_write(now - sent_at);

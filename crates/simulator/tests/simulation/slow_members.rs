@@ -547,3 +547,36 @@ fn learner_catches_up_beside_a_client_that_saturates_equal_links() -> CheckResul
     assert_eq!((simulation.get_eviction_count(), count_rebuilds(&simulation)), (1, 0));
     Ok(())
 }
+
+/// Submits 1,000 writes of 16 blocks per second. Returns the most that were in flight.
+fn run_steady_writes(simulation: &mut Simulation, duration: Duration) -> CheckResult<usize> {
+    let (client, data) = (simulation.get_client(), Bytes::from(vec![1; 16 * BLOCK_BYTES as usize]));
+    let mut max_outstanding_count = 0;
+    for index in 0..duration.as_millis() as u64 {
+        let offset = index * 16 * BLOCK_BYTES % (2 * STRIPE_BYTES);
+        let write = Operation::Write { offset, data: data.clone(), is_durable: false };
+        simulation.cluster.submit_unchecked_operation(&client, write);
+        simulation.run_for(MILLISECOND)?;
+        max_outstanding_count =
+            max_outstanding_count.max(simulation.cluster.count_outstanding_requests());
+    }
+    Ok(max_outstanding_count)
+}
+
+#[test]
+fn learner_whose_own_disk_almost_keeps_up_pauses_no_write() -> CheckResult {
+    // With this latency, the members have a write in flight at every check.
+    let config = ClusterConfig { network_latency: 3 * MILLISECOND, ..Default::default() };
+    let mut simulation = start_volume(config)?;
+    let faults = DiskFaults { stalls_syncs: true, ..Default::default() };
+    simulation.cluster.set_disk_faults(SLOW_NODE, faults);
+    run_load(&mut simulation, 1500 * MILLISECOND)?;
+    // Each write has 16 blocks of data and 2 of logs, so the disk completes 82% of them.
+    let faults = DiskFaults { block_write_interval: 68 * MICROSECOND, ..Default::default() };
+    simulation.cluster.set_disk_faults(SLOW_NODE, faults);
+    let max_outstanding_count = run_steady_writes(&mut simulation, 3 * SECOND)?;
+    assert_members(&simulation, &REPLICAS[1..]);
+    // A pause lasts 100 ms.
+    assert!(max_outstanding_count < 75, "{max_outstanding_count} writes were in flight");
+    Ok(())
+}
