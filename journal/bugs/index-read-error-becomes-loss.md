@@ -65,7 +65,7 @@ is dropped only if it hides nothing.
 versions that no view sees, and no added version can expose the latter. So a block is retained if the memtable has no trim or removal of it, and it is given up at the restoration if the runs have a `Zero` version that the prune may have dropped.
 The prune of a restoration keeps every `Zero` version, so a sole copy's own versions are always retained again.
 
-The log has one more operation, and the manifest one more list. Both exist only during such a retention, so the format keeps its number.
+The log has one more operation, and the manifest one more list. They need [store format 7](../store-format-7.md).
 
 **Tests.** `read_errors_just_after_a_repair_lose_no_repaired_block` was an expected failure, and passes. `random_read_errors_after_repairs_lose_only_trimmed_or_removed_blocks` compares arbitrary repairs with the model, through three periods of
 errors and power losses. Its first 1,500 seeds retained 1,149 blocks. Each part of the fix was removed in turn:

@@ -11,7 +11,7 @@ use crate::Result;
 use crate::stored::version2;
 
 /// The version that is written. A store can hold structures of every version that is read.
-pub const FORMAT_VERSION: u32 = 6;
+pub const FORMAT_VERSION: u32 = 7;
 pub const HEADER_BYTES: usize = size_of::<Header>();
 pub const OVERHEAD_BYTES: usize = HEADER_BYTES + size_of::<U64>();
 

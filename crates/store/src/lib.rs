@@ -48,6 +48,7 @@ mod tuning;
 mod validation;
 
 pub use cache::IndexCache;
+pub use envelope::FORMAT_VERSION;
 pub use inspection::{Inspection, InspectionStep};
 pub use pacing::MaintenanceBudget;
 pub use space::budget::{SpaceBudget, SpaceMeasurement};

@@ -8,9 +8,13 @@
 //!
 //! Integers are little-endian. Every replica on the disk is named by its id, so the identity is
 //! stored twice, and either copy repairs the other.
+//!
+//! The version covers the whole disk. A release takes journal frames of a later store format for torn ones, and
+//! overwrites them, so the version must rise with the store format.
 
 use std::fs;
 use std::io;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -21,6 +25,7 @@ use pipevol_io::{Disk, DiskEngine, DiskOptions, ignore_not_found};
 use pipevol_protocol::{
     Checksum, ClusterId, DiskId, MAX_SHARD_COUNT, ShardIndex, ShardKey, VolumeId,
 };
+use rustix::fs::OFlags;
 
 use super::descriptor_budget::get_cached_file_limit;
 use super::marker_file::MarkerFile;
@@ -30,7 +35,9 @@ use crate::directory::try_lock_file;
 
 const IDENTITY_FILE_NAMES: [&str; 2] = ["identity.0", "identity.1"];
 const IDENTITY_MAGIC: [u8; 8] = *b"PVOLDISK";
-const IDENTITY_VERSION: u32 = 1;
+/// The version that is written. Disks of version 1 have store formats up to 6.
+const IDENTITY_VERSION: u32 = 2;
+const _: () = assert!(pipevol_store::FORMAT_VERSION == 7, "raise IDENTITY_VERSION too");
 const VOLUMES_DIRECTORY_NAME: &str = "volumes";
 
 #[derive(Debug, thiserror::Error)]
@@ -164,10 +171,8 @@ fn load_or_create_identity(
     directory: &DirectoryHandle,
     expected: ClusterId,
 ) -> Result<DiskId, DataDirectoryError> {
-    let read_copy = |index: usize| {
-        decode_identity(&directory.read_file(IDENTITY_FILE_NAMES[index]).unwrap_or_default())
-    };
-    let copies = [read_copy(0)?, read_copy(1)?];
+    let contents = IDENTITY_FILE_NAMES.map(|name| directory.read_file(name).unwrap_or_default());
+    let copies = [decode_identity(&contents[0])?, decode_identity(&contents[1])?];
     let identity = match copies[0].or(copies[1]) {
         Some((found, _)) if found != expected => {
             return Err(DataDirectoryError::ForeignCluster { found, expected });
@@ -176,14 +181,35 @@ fn load_or_create_identity(
         None if has_volumes(directory)? => return Err(DataDirectoryError::IdentityLost),
         None => (expected, DiskId(rand::random())),
     };
+    let encoded = encode_identity(IDENTITY_VERSION, identity);
     for (name, copy) in IDENTITY_FILE_NAMES.into_iter().zip(copies) {
         if copy != Some(identity) {
-            directory.replace_file(name, &encode_identity(IDENTITY_VERSION, identity))?;
+            directory.replace_file(name, &encoded)?;
+        }
+    }
+    for ((name, copy), bytes) in IDENTITY_FILE_NAMES.into_iter().zip(copies).zip(contents) {
+        if copy == Some(identity) {
+            upgrade_identity_file(directory, name, &bytes, &encoded)?;
         }
     }
     // An earlier process may have been killed before it synced the names.
     directory.sync_directory(".")?;
     Ok(identity.1)
+}
+
+/// Writes in place, because a full disk has to open. The other copy is intact meanwhile.
+fn upgrade_identity_file(
+    directory: &DirectoryHandle,
+    name: &str,
+    stored: &[u8],
+    encoded: &[u8],
+) -> io::Result<()> {
+    let file = directory.open_file(name, OFlags::WRONLY)?;
+    if stored != encoded {
+        file.write_all_at(encoded, 0)?;
+    }
+    // An earlier process may have been killed between this write and its sync.
+    file.sync_data()
 }
 
 /// A directory without volumes may be in the middle of a deliberate wipe, and opens without its identity.
@@ -223,16 +249,18 @@ fn decode_identity(bytes: &[u8]) -> Result<Option<(ClusterId, DiskId)>, DataDire
         .and_then(|(body, _)| body.strip_prefix(&IDENTITY_MAGIC));
     let mut fields = fields.unwrap_or_default();
     match (fields.try_get_u32_le(), fields.try_get_u128_le(), fields.try_get_u128_le()) {
-        (Ok(IDENTITY_VERSION), Ok(cluster), Ok(disk)) => {
+        (Ok(1..=IDENTITY_VERSION), Ok(cluster), Ok(disk)) => {
             Ok(Some((ClusterId(cluster), DiskId(disk))))
         }
-        (Ok(IDENTITY_VERSION) | Err(_), ..) => Ok(None),
+        (Ok(1..=IDENTITY_VERSION) | Err(_), ..) => Ok(None),
         (Ok(version), ..) => Err(DataDirectoryError::UnknownFormat(version)),
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::os::unix::fs::MetadataExt;
+
     use super::*;
 
     const CLUSTER: ClusterId = ClusterId(7);
@@ -255,8 +283,27 @@ mod tests {
 
     #[test]
     fn unknown_version_is_refused_by_number() {
-        let error = decode_identity(&encode_identity(2, (CLUSTER, DiskId(9)))).unwrap_err();
-        assert!(matches!(error, DataDirectoryError::UnknownFormat(2)));
+        let error = decode_identity(&encode_identity(3, (CLUSTER, DiskId(9)))).unwrap_err();
+        assert!(matches!(error, DataDirectoryError::UnknownFormat(3)));
+    }
+
+    #[test]
+    fn version_1_is_upgraded_without_a_new_file() {
+        let directory = tempfile::tempdir().unwrap();
+        let paths = IDENTITY_FILE_NAMES.map(|name| directory.path().join(name));
+        let identity = (CLUSTER, DiskId(9));
+        // The second case is an interrupted upgrade.
+        for versions in [[1, 1], [2, 1]] {
+            let inodes = [0, 1].map(|index| {
+                fs::write(&paths[index], encode_identity(versions[index], identity)).unwrap();
+                paths[index].metadata().unwrap().ino()
+            });
+            assert_eq!(load_identity(directory.path()).unwrap(), DiskId(9));
+            for (path, inode) in paths.iter().zip(inodes) {
+                assert_eq!(fs::read(path).unwrap(), encode_identity(2, identity));
+                assert_eq!(path.metadata().unwrap().ino(), inode);
+            }
+        }
     }
 
     #[test]
@@ -303,8 +350,9 @@ mod tests {
             match decode_identity(&[&body[..], &Checksum::compute(&body).0.to_le_bytes()].concat())
             {
                 Ok(Some(identity)) => {
-                    let encoded = encode_identity(IDENTITY_VERSION, identity);
-                    assert!(body.starts_with(&encoded[..body_bytes]));
+                    let mut encodings =
+                        (1..=IDENTITY_VERSION).map(|version| encode_identity(version, identity));
+                    assert!(encodings.any(|encoded| body.starts_with(&encoded[..body_bytes])));
                     case.record_outcome("Decoded");
                 }
                 Ok(None) => case.record_outcome("Damaged"),

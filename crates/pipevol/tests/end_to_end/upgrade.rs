@@ -189,6 +189,33 @@ fn nodes_of_both_releases_take_over_from_each_other() {
     (1..=2).for_each(|number| volume.assert_snapshot_content(number));
 }
 
+#[test]
+fn previous_release_refuses_an_upgraded_disk_and_keeps_its_journal() {
+    let release = Release::build(PREVIOUS_RELEASE_COMMIT);
+    let cluster = release.start_cluster("");
+    let volume = create_old_volume(&release, &cluster);
+    // The manager stays old, so it would admit the replica nodes of either release.
+    for node in REPLICAS {
+        cluster.stop_node(node).unwrap();
+        start_upgraded_node(&cluster, node);
+        volume.wait_for_state(VolumeState::Healthy);
+    }
+    // A small flushed write ends in the journal.
+    let block = DATA.start..DATA.start + BLOCK_BYTES;
+    write_pattern(&volume.uri, block.clone(), Pattern(2));
+    cluster.simulate_reboot();
+
+    release.start_node(&cluster, "manager-1");
+    for node in REPLICAS {
+        let mut start = release.build_command(&cluster, "up --detach --data-dir . --only");
+        start.arg(node).expect_failure("its format version 2 is not supported");
+    }
+    cluster.start_stopped_nodes();
+    volume.assert_converged();
+    assert_pattern(&volume.uri, block.clone(), Pattern(2));
+    assert_pattern(&volume.uri, block.end..DATA.end, Pattern(1));
+}
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Shutdown {
     Clean,
