@@ -1,6 +1,6 @@
-# A volume with four lost replicas is never rebuilt on a slow node
+# A volume with four lost replicas was never rebuilt on a slow node
 
-**Found by** the simulator, in seed 456263540158 of commit 6e04b119. It was not shown on real processes. It is open, and has no test besides that seed.
+**Found by** the simulator, in seed 456263540158 of commit 6e04b119. It was not shown on real processes.
 
 **Symptom.** A volume stays at two of three copies. The manager places a replica on the only eligible node and removes it again, about once a second. No data is lost.
 
@@ -8,4 +8,11 @@
 The only eligible node has been slow for the grace period. Placement still chooses it as the last resort, but `select_retained_disks` does not retain a replica there. The new replica is therefore the newest surplus one, and is removed
 before its rebuild starts. A temporary log line confirmed those conditions for 273 removals.
 
-**Proposed fix, not tried.** Drop a replica on a lost disk before a new one on a reachable disk, or retain a replica on a slow disk while the volume has no other choice.
+**Fix.** While a degraded volume has too few retained replicas, one on a usable slow disk is not surplus. A lost replica is dropped in its place.
+
+| Other option | Why not |
+|---|---|
+| Drop the replicas on lost disks first | The loop would remain for four replicas on nodes that are only down. |
+| Retain the replica on the slow disk | Retained replicas are not replaced, so it would stay when a fast disk becomes eligible. |
+
+**Test.** `volume_with_the_most_lost_replicas_is_rebuilt_on_a_slow_disk` (manager) ends with seven replicas and a degraded volume without the fix.

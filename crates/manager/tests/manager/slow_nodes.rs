@@ -147,6 +147,32 @@ fn slow_replica_rejoins_if_no_disk_can_replace_it() {
 }
 
 #[test]
+fn volume_with_the_most_lost_replicas_is_rebuilt_on_a_slow_disk() {
+    let mut fleet = Fleet::new(1, 4, 4);
+    create_filled_volumes(&mut fleet, 1, GIB);
+    let slow_node = fleet.list_replica_nodes("v0").remove(0);
+    slow_down_node(&mut fleet, &slow_node, SlownessCause::Disk);
+    fleet.run_seconds(100);
+    assert_eq!(count_placed_volumes(&fleet, &slow_node), 0);
+
+    // One node loses four disks, each before its replica is rebuilt.
+    let failing_node = fleet.list_replica_nodes("v0").remove(0);
+    set_copy_rates(&mut fleet, 0, 0);
+    for loss_count in 1..=4 {
+        if loss_count == 4 {
+            fleet.change_node(&failing_node, NodeAction::Cordon).unwrap();
+        }
+        let disk = fleet.create_disk("data");
+        fleet.swap_disk(&failing_node, disk);
+        fleet.run_seconds(2);
+    }
+    set_copy_rates(&mut fleet, GIB, GIB);
+    fleet.run_seconds(30);
+    fleet.assert_converged();
+    assert_eq!(count_placed_volumes(&fleet, &slow_node), 1);
+}
+
+#[test]
 fn controller_that_the_others_contradict_is_marked_instead_of_its_replicas() {
     let mut fleet = Fleet::new(4, 6, 6);
     create_volumes(&mut fleet, 48);

@@ -225,11 +225,14 @@ pub(super) fn list_surplus_replicas(cluster: &Cluster, record: &VolumeRecord) ->
         return Vec::new();
     }
     let retained = select_retained_disks(cluster, record);
-    // A copy that crawls is better than none, so it continues until a replacement is placed.
+    // A copy that crawls is better than none, so it continues until a replacement is placed. Placement
+    // gives a degraded volume a slow disk if it has no other, and would do so again after each removal.
     let is_needed = |disk: DiskId| {
-        !is_degraded
-            && retained.len() < replica_count
-            && cluster.volumes[&record.id].is_rebuilding(disk)
+        retained.len() < replica_count
+            && match is_degraded {
+                true => cluster.slowness.is_disk_replaced(disk) && cluster.disks[&disk].is_usable(),
+                false => cluster.volumes[&record.id].is_rebuilding(disk),
+            }
     };
     let candidates = (record.iter_disks().rev())
         .filter(|disk| !record.is_member(*disk) && !retained.contains(disk) && !is_needed(*disk));
