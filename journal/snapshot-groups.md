@@ -28,7 +28,7 @@ and the manager deletes what it does not publish.
 The timeout is a fixed 40 ms, because the promise is a pause under 50 ms. A slow moment therefore costs an attempt, and attempts repeat each second for 30 s. The publication is one transaction of two records
 for each volume, which gives the limits of 32 volumes and 2,048 snapshots.
 
-After a metadata recovery, a provisional snapshot may have been published in the lost metadata, so deleting it could lose an acknowledged snapshot. Keeping its name could present a pair that matches no instant. It is renamed.
+After a metadata recovery, a provisional snapshot may have been published in the lost metadata, so deleting it could lose an acknowledged snapshot. Keeping its name could present a pair that matches no instant. It is renamed, so the command [waits until the replicas have the published names](bugs/group-snapshot-loses-name.md).
 
 ## Figures
 

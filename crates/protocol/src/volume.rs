@@ -167,6 +167,9 @@ pub enum IntentAction {
     /// Gives `volume` a stale store on `disk` that shares the data of this base volume, so that its rebuild copies only
     /// what differs. It has no effect unless `disk` is a member without a store of `volume`. From feature level 6 on.
     Seed { volume: VolumeId, disk: DiskId },
+    /// Changes no data. Like every intent, it completes once the members have synced the record that lists it, which
+    /// here has the published name of `snapshot`. From feature level 6 on.
+    SyncName { snapshot: SnapshotId },
 }
 
 impl IntentAction {
@@ -182,7 +185,7 @@ impl IntentAction {
     pub fn get_clone(self) -> Option<VolumeId> {
         match self {
             Self::Clone { volume, .. } | Self::CloneBase { volume } => Some(volume),
-            Self::ChangeCatalog(_) | Self::Seed { .. } => None,
+            Self::ChangeCatalog(_) | Self::Seed { .. } | Self::SyncName { .. } => None,
         }
     }
 }

@@ -129,6 +129,11 @@ impl SnapshotGroups {
         let cause = match (&result, self.failures.get(members)) {
             _ if members.len() == 1 => return result,
             (_, Some((_, cause))) => cause,
+            (Err(ApiError { code: ErrorCode::Pending, .. }), _)
+                if is_published(cluster, members) =>
+            {
+                return result;
+            }
             // Snapshots with other times are later ones of the same names.
             (Ok(snapshots), _)
                 if snapshots
@@ -218,6 +223,13 @@ impl SnapshotGroups {
     fn iter_attempts(&self) -> impl Iterator<Item = &Attempt> {
         self.groups.values().filter_map(|group| group.attempt.as_ref())
     }
+}
+
+fn is_published(cluster: &Cluster, members: &[GroupMember]) -> bool {
+    members.iter().all(|member| {
+        let volume = cluster.volumes.find_volume(&cluster.recovery, &member.volume);
+        volume.is_ok_and(|volume| volume.record.find_ready_snapshot(&member.snapshot).is_ok())
+    })
 }
 
 fn validate_member(

@@ -214,6 +214,7 @@ impl ShardController {
             IntentAction::Seed { volume, disk } => {
                 self.start_clone(volume, CloneSource::Seed(disk))
             }
+            IntentAction::SyncName { .. } => unreachable!("its only step is CompleteIntent"),
         }
     }
 

@@ -191,6 +191,7 @@ fn plan_first_step(
             (Command::ExecuteIntent(deletion), NextStep::Restart)
         }
         IntentAction::ChangeCatalog(_) => (Command::ExecuteIntent(action), NextStep::Record),
+        IntentAction::SyncName { .. } => (Command::CompleteIntent(id), NextStep::Commit),
         IntentAction::Clone { .. } | IntentAction::CloneBase { .. } | IntentAction::Seed { .. } => {
             (Command::ExecuteIntent(action), NextStep::Commit)
         }
@@ -211,7 +212,8 @@ fn find_refusal_reason(statuses: &[ShardStatus], action: IntentAction) -> Option
             .then_some("a shard has the maximum snapshot count"),
         IntentAction::ChangeCatalog(_)
         | IntentAction::CloneBase { .. }
-        | IntentAction::Seed { .. } => None,
+        | IntentAction::Seed { .. }
+        | IntentAction::SyncName { .. } => None,
     }
 }
 

@@ -6,6 +6,7 @@ use pipevol_api::AttachRequest;
 use pipevol_manager::rules::SnapshotAction;
 use pipevol_protocol::{GroupProgress, SnapshotId, View, VolumeId};
 
+use crate::old_metadata::{back_up_metadata, recover_metadata};
 use crate::support::*;
 
 const OTHER_VOLUME: VolumeId = VolumeId(2);
@@ -165,4 +166,30 @@ fn unavailable_volume_fails_the_group_and_leaves_no_snapshot() -> CheckResult {
     simulation.run_for(10 * SECOND)?;
     assert_eq!(list_snapshots(&simulation), [[], []]);
     simulation.check_recovery()
+}
+
+#[test]
+fn group_that_has_succeeded_keeps_its_names_through_a_recovery() -> CheckResult {
+    let mut simulation = start_volumes(5 * MILLISECOND)?;
+    let backup = back_up_metadata(&simulation);
+    simulation.start_admin_request(build_request());
+    // The controllers crash before they learn that the group is published.
+    while VOLUMES.iter().any(|id| simulation.cluster.get_membership(*id).group_intent.is_none()) {
+        simulation.run_for(10 * MICROSECOND)?;
+    }
+    let controllers = [CONTROLLER, OTHER_CONTROLLER];
+    controllers.into_iter().try_for_each(|node| simulation.cluster.kill_node(node))?;
+    simulation.run_for(SECOND)?;
+    if !simulation.is_administrator_idle() {
+        simulation.start_nodes(&controllers);
+    }
+    simulation
+        .wait_until(10 * SECOND, "the group", |simulation| simulation.is_administrator_idle())?;
+    simulation.kill_all_nodes()?;
+    simulation.cluster.discard_held_traffic();
+    simulation.cluster.restore_metadata(backup)?;
+    simulation.cluster.remove_all_faults();
+    simulation.run_for(10 * SECOND)?;
+    recover_metadata(&mut simulation, false)?;
+    check_group(&mut simulation).map(drop)
 }

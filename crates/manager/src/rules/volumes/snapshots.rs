@@ -6,8 +6,8 @@ use std::time::Instant;
 use pipevol_api::{ApiError, ErrorCode, ProjectUsage, SnapshotInfo, validate_name};
 use pipevol_protocol::CatalogChange::{CreateSnapshot, DeleteSnapshot, Revert};
 use pipevol_protocol::{
-    CatalogChange, Epoch, Intent, IntentAction, IntentId, MAX_SNAPSHOT_COUNT, Membership,
-    SnapshotId, SnapshotIdentity, View, VolumeId,
+    Epoch, Intent, IntentAction, IntentId, MAX_SNAPSHOT_COUNT, Membership, SnapshotId,
+    SnapshotIdentity, View, VolumeId,
 };
 
 use super::attachment::{attach_view, detach_view, get_attach_outcome};
@@ -52,7 +52,8 @@ impl VolumeRecord {
 
     /// Gives [`ErrorCode::Pending`] while the snapshot is being created.
     pub fn describe_created_snapshot(&self, name: &str) -> Result<SnapshotInfo, ApiError> {
-        self.require_complete(name, CreateSnapshot)?;
+        self.require_complete(name, |id| IntentAction::ChangeCatalog(CreateSnapshot(id)))?;
+        self.require_complete(name, |snapshot| IntentAction::SyncName { snapshot })?;
         Ok(self.describe_snapshot(self.find_ready_snapshot(name)?))
     }
 
@@ -143,17 +144,14 @@ impl VolumeRecord {
         self.lost_snapshot_names.extend(is_lost.then(|| snapshot.name.clone()));
     }
 
-    /// Gives [`ErrorCode::Pending`] while `change` is queued for the snapshot called `name`.
+    /// Gives [`ErrorCode::Pending`] while `action` is queued for the snapshot called `name`.
     fn require_complete(
         &self,
         name: &str,
-        change: fn(SnapshotId) -> CatalogChange,
+        action: fn(SnapshotId) -> IntentAction,
     ) -> Result<(), ApiError> {
-        if !self
-            .snapshots
-            .iter()
-            .any(|snapshot| snapshot.name == name && self.is_pending(change(snapshot.id)))
-        {
+        let is_queued = |id| self.intents.iter().any(|intent| intent.action == action(id));
+        if !self.snapshots.iter().any(|snapshot| snapshot.name == name && is_queued(snapshot.id)) {
             return Ok(());
         }
         Err(ErrorCode::Pending.with_message(format!(
@@ -247,7 +245,7 @@ pub fn get_snapshot_outcome(
         }
         SnapshotAction::Revert => {
             let record = &volume?.record;
-            record.require_complete(name, Revert)?;
+            record.require_complete(name, |id| IntentAction::ChangeCatalog(Revert(id)))?;
             record.require_not_lost(name).map(|()| Outcome::Done)
         }
         SnapshotAction::Clone { name: clone_name, .. } => {
@@ -255,7 +253,8 @@ pub fn get_snapshot_outcome(
             get_creation_outcome(cluster, now, clone_name)
         }
         SnapshotAction::Delete => {
-            volume?.record.require_complete(name, DeleteSnapshot).map(|()| Outcome::Done)
+            let deletion = |id| IntentAction::ChangeCatalog(DeleteSnapshot(id));
+            volume?.record.require_complete(name, deletion).map(|()| Outcome::Done)
         }
     }
 }
@@ -325,7 +324,8 @@ fn apply_intent(cluster: &mut Cluster, now: Instant, id: VolumeId, intent: Inten
         IntentAction::Clone { snapshot, .. } => record.set_snapshot_lost(snapshot, has_failed),
         IntentAction::ChangeCatalog(_)
         | IntentAction::CloneBase { .. }
-        | IntentAction::Seed { .. } => {}
+        | IntentAction::Seed { .. }
+        | IntentAction::SyncName { .. } => {}
     });
     notify_controller(cluster, id);
     if let IntentAction::Seed { volume, disk } = intent.action {
@@ -469,7 +469,8 @@ pub fn add_snapshot(
     snapshot_id
 }
 
-/// The snapshots of one group get the same time.
+/// The snapshots of one group get the same time. A recovery knows only what the nodes have stored, so the creation
+/// stays pending until the members have the name.
 pub fn publish_snapshot(cluster: &mut Cluster, now: Instant, id: VolumeId, published: SnapshotId) {
     let time_ms = cluster.term.get_unix_time_ms(now);
     update_volume(cluster, id, |record| {
@@ -478,7 +479,7 @@ pub fn publish_snapshot(cluster: &mut Cluster, now: Instant, id: VolumeId, publi
             snapshot.created_at_ms = time_ms;
         }
     });
-    notify_controller(cluster, id);
+    add_intent(cluster, id, IntentAction::SyncName { snapshot: published });
 }
 
 /// The clone is placed on every disk of its source. Those outside the healthy set may hold a store
