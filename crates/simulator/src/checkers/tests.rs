@@ -25,7 +25,7 @@ use super::{
     CheckResult, CheckerKind, Checkers, DiskFault, InspectedHost, Inspector, Invocation, LinkKey,
 };
 use crate::{
-    AdminRequest, ClusterConfig, Damage, DiskImage, NodeId, Simulation, VolumeConfig,
+    AdminRequest, ClusterConfig, CommitFaults, Damage, DiskImage, NodeId, Simulation, VolumeConfig,
     WorkloadConfig,
 };
 
@@ -442,6 +442,32 @@ fn ended_fault_excuses_a_timeout_only_until_the_volume_has_settled() -> CheckRes
     assert!(is_error_explained(&mut simulation, OperationError::TimedOut));
     simulation.run_for(5 * SECOND)?;
     assert!(!is_error_explained(&mut simulation, OperationError::TimedOut));
+    Ok(())
+}
+
+#[test]
+fn delayed_assignment_excuses_a_timeout_only_until_it_has_arrived_and_settled() -> CheckResult {
+    // The last value is the last of the seconds 4, 10 and 12 after the fault that is excused.
+    for (assignment_delay, expected) in [(8 * SECOND, Some(10)), (Duration::ZERO, None)] {
+        let mut simulation = start_volume()?;
+        simulation.run_for(5 * SECOND)?;
+        simulation
+            .cluster
+            .set_commit_faults(CommitFaults { assignment_delay, ..Default::default() });
+        let request = UpdateVolumeRequest { min_replica_count: Some(2), ..Default::default() };
+        simulation.start_admin_request(AdminRequest::Volume(VOLUME, VolumeAction::Update(request)));
+        simulation.run_for(SECOND / 10)?;
+        simulation.cluster.set_commit_faults(CommitFaults::default());
+        simulation.cluster.get_checkers().faults_end_at = simulation.cluster.get_time();
+        let mut last_excused = None;
+        for (step_seconds, seconds) in [(4, 4), (6, 10), (2, 12)] {
+            simulation.run_for(step_seconds * SECOND)?;
+            if is_error_explained(&mut simulation, OperationError::TimedOut) {
+                last_excused = Some(seconds);
+            }
+        }
+        assert_eq!(last_excused, expected, "{assignment_delay:?}");
+    }
     Ok(())
 }
 

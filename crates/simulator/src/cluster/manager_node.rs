@@ -199,8 +199,13 @@ impl ManagerProcess {
                 Output::Message(route, message @ Message::Assignments(_))
                     if matches!(route.to.node, NodeId::Controller(_)) =>
                 {
-                    let start = context.environment.now + context.commit_faults.assignment_delay;
-                    context.environment.send_message_after(route, message, start);
+                    let (environment, delay) =
+                        (&mut context.environment, context.commit_faults.assignment_delay);
+                    let start = environment.now + delay;
+                    if !delay.is_zero() {
+                        environment.delayed_until = environment.delayed_until.max(start);
+                    }
+                    environment.send_message_after(route, message, start);
                 }
                 Output::Message(route, message) => context.environment.send_message(route, message),
                 Output::Membership(volume, membership) => {
