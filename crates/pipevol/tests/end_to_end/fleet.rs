@@ -73,7 +73,10 @@ fn replica_count_changes_under_load() {
 
 #[test]
 fn rebalancing_moves_plain_volumes_and_clones_but_copies_their_base_once() {
-    let options = "replica_count = 2\noverrides.manager.policy.replacement_grace_ms = 1000";
+    // The tolerance is a tenth of a disk's load, which without a capacity includes the host's other files.
+    let options = "replica_count = 2
+        overrides.replica.capacity_bytes = 2_000_000_000
+        overrides.manager.policy.replacement_grace_ms = 1000";
     let cluster = TestCluster::start_with_options(options);
     cluster.run_command("node cordon replica-2");
     let [image, plain] = ["image", "plain"].map(|name| {
