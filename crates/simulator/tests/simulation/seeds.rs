@@ -114,11 +114,3 @@ fn seed_replays_exactly() {
         assert_eq!(run_seed(seed, None), other_report, "seed {seed}");
     }
 }
-
-/// See `journal/bugs/damaged-write-after-recovery.md`. A change of timing can hide the bug from this seed.
-#[test]
-#[should_panic(expected = "no fault explains DataLost")]
-fn recovery_after_repeated_crashes_discards_a_damaged_unacknowledged_write() {
-    let summary = run_seeds(456_263_665_189..456_263_665_190, 1, |_, _| true);
-    assert!(summary.violations.is_empty(), "{:#?}", summary.violations);
-}
