@@ -74,6 +74,8 @@ The shortest round trip of a connection counted as its length, so a link that op
 | A record for each controller node | In a fleet of 400 servers, a controller has links to a tenth of them. |
 | A record for each shard, across links | Chosen. The first version also kept it across a restart of the replica, and `constant_round_trip_time_does_not_count_as_a_pause` failed: a node that has moved never joined. |
 | The manager's mark of a slow link | Chosen too, for a controller or a node that has just started. It applies only to a measurement that is under 10 s older than the mark. Otherwise one incident would condemn a distant member for good. |
+| The controller node's shortest round trip to the member's rack | Chosen later, for a delay that nobody has seen begin. A controller with 45 links has four or five to each of ten racks, and a remote rack stays remote as a whole. A rack label that spans sites more than 5 ms apart now costs the farther nodes their members. |
+| The manager compares the pings of a rack's nodes | Its reports have medians, which include a saturating client's queue. |
 
 ## A delay beside jitter
 
@@ -102,7 +104,8 @@ The margin stays small. The 256 writes of that client take about 8 ms on the thr
 
 ## Known limits
 
-- A delay that no controller has seen begin counts as distance. Only a stored history of each node's round trips could tell the two apart.
-- A link must be three times slower than the others, or its pings 400 ms late.
+- A delay that no controller has seen begin counts as distance, if the controller uses no other node of that rack. Nothing then tells it from a remote copy that the operator intends.
+- A link must be three times slower than the others, or its pings 400 ms late. A lower factor would not help the case above, in which 2 Gbit/s carry the client's 256 writes in 4 ms against 2 to 3 ms: that is less than one wait for a core.
+  Only a trial eviction would show the gain, and it would take a copy from every saturated volume every 30 s. So no rule was added.
 - A disk that is slightly slower than the others, under a client that saturates them and flushes, gets the whole backlog, and is evicted by the limit for syncs.
 - On links whose jitter is as large as the added delay, a comparison seldom finds three times the others' round trip.

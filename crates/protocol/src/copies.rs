@@ -41,6 +41,11 @@ pub fn count_failure_domains(domains: impl Iterator<Item = DomainHashes> + Clone
 pub struct CopyCounter(Vec<(DiskId, DomainHashes)>);
 
 impl CopyCounter {
+    /// Absent if the volume's failure domain is the host.
+    pub fn find_rack(&self, disk: DiskId) -> Option<Checksum> {
+        self.0.iter().find(|(other, _)| *other == disk)?.1.rack
+    }
+
     pub fn count_copies(&self, is_included: impl Fn(DiskId) -> bool) -> usize {
         let included = self.0.iter().filter(|(disk, _)| is_included(*disk));
         count_failure_domains(included.map(|(_, domain)| *domain))

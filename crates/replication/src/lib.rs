@@ -30,7 +30,7 @@ pub use replica::{
     LoadMeters, ReceivedRequest, ReplicaAction, ReplicaShard, ReplicaShardConfig, Witness,
 };
 pub use router::{RequestRouter, RouterAction, RouterConfig};
-pub use shard::{ShardAction, ShardController, ShardLimits};
+pub use shard::{RackDistances, ShardAction, ShardController, ShardLimits};
 pub use striping::STRIPE_BYTES;
 pub use volume::{HostEvidence, SyncProgress, VerifyError, VolumeAction, VolumeController};
 pub use xts::{Direction, XtsContext};

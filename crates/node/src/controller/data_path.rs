@@ -126,6 +126,7 @@ impl DataPath {
                 key: ShardKey { volume: assignment.spec.id, shard: ShardIndex(index) },
                 limits: context.shard_limits,
                 copy_budget: context.copy_budget.clone(),
+                rack_distances: context.rack_distances.clone(),
                 memory: MemoryAccount::new(&shard_memory),
                 dialer: LinkDialer {
                     volume: data_path.volume,

@@ -49,7 +49,7 @@ use pipevol_files::claim_inheritance;
 use pipevol_io::{EventLoopPool, LinkConnector, LinkListener};
 use pipevol_protocol::{BootId, Checksum};
 use pipevol_replication::channels::MAX_CHANNEL_COUNT;
-use pipevol_replication::{CopyBudget, ShardLimits};
+use pipevol_replication::{CopyBudget, RackDistances, ShardLimits};
 use pipevol_supervision::pipeline::MemoryBudget;
 
 use self::assignment_cache::AssignmentCache;
@@ -92,6 +92,7 @@ struct NodeContext {
     link_settings: LinkSettings,
     memory_budget: Arc<MemoryBudget>,
     copy_budget: CopyBudget,
+    rack_distances: RackDistances,
     shard_limits: ShardLimits,
     socket_dir: SocketDirectory,
 }
@@ -146,6 +147,7 @@ pub async fn run_controller(
         credential,
         memory_budget: memory_budget.clone(),
         copy_budget: CopyBudget::default(),
+        rack_distances: RackDistances::default(),
         shard_limits,
         socket_dir,
     };

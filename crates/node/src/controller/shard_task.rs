@@ -5,8 +5,8 @@ use std::time::Instant;
 use pipevol_io::{Context, Mailbox, OffloadPolicy, Task, Turn};
 use pipevol_protocol::{Epoch, Frame, Request, ShardIndex, ShardKey, View};
 use pipevol_replication::{
-    BatchMerger, ClientId, CopyBudget, ShardAction, ShardCommand, ShardController, ShardLimits,
-    ShardReport, ShardRequest,
+    BatchMerger, ClientId, CopyBudget, RackDistances, ShardAction, ShardCommand, ShardController,
+    ShardLimits, ShardReport, ShardRequest,
 };
 use pipevol_supervision::pipeline::MemoryAccount;
 use tokio::sync::mpsc;
@@ -30,6 +30,7 @@ pub struct ShardConfig {
     pub key: ShardKey,
     pub limits: ShardLimits,
     pub copy_budget: CopyBudget,
+    pub rack_distances: RackDistances,
     pub memory: MemoryAccount,
     pub dialer: LinkDialer,
     pub reports: mpsc::UnboundedSender<(ShardIndex, ShardReport)>,
@@ -132,7 +133,12 @@ impl ShardTask {
         Self {
             context: context.clone(),
             merger: BatchMerger::new(Instant::now()),
-            controller: ShardController::new(config.key, config.limits, config.copy_budget.clone()),
+            controller: ShardController::new(
+                config.key,
+                config.limits,
+                config.copy_budget.clone(),
+                config.rack_distances.clone(),
+            ),
             config,
             links: Vec::new(),
             offload_policy: OffloadPolicy::new(Instant::now()),

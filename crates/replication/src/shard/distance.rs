@@ -3,10 +3,41 @@
 //! The shortest round trip of one connection would include a delay that it had when it opened. See
 //! journal/excess-latency.md.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use pipevol_protocol::Checksum;
 
 /// The manager marks a node after 5 s of complaints, so a measurement that is older by this time precedes the delay.
 const MARK_DELAY: Duration = Duration::from_secs(10);
+
+/// A rack's entry lasts this long after the last link that had its round trip.
+const RACK_ENTRY_LIFETIME: Duration = Duration::from_secs(10);
+
+/// The shortest round trip from one controller node to each rack, and when a link last had it.
+///
+/// The nodes of a rack are equally far away. So one of them shows the delay of another, even if that has always had it.
+#[derive(Clone, Default)]
+pub struct RackDistances(Arc<Mutex<BTreeMap<u64, (Duration, Instant)>>>);
+
+impl RackDistances {
+    /// Returns the shortest round trip to `rack`, including this one.
+    pub(super) fn record_link(
+        &self,
+        now: Instant,
+        rack: Checksum,
+        round_trip: Duration,
+    ) -> Duration {
+        let racks = &mut *self.0.lock();
+        let entry @ &mut (shortest, seen_at) = racks.entry(rack.0).or_insert((round_trip, now));
+        if round_trip <= shortest || seen_at + RACK_ENTRY_LIFETIME <= now {
+            *entry = (round_trip, now);
+        }
+        entry.0
+    }
+}
 
 /// It outlives the links to one process.
 #[derive(Clone, Copy, Default)]

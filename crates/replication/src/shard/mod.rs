@@ -46,6 +46,7 @@ mod writes;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
+pub use distance::RackDistances;
 pub use outbox::ShardAction;
 use pipevol_protocol::{
     BlockIndex, Catalog, DiskId, EncodedRecordCopy, Frame, Lineage, LoadReport, OperationError,
@@ -186,7 +187,12 @@ pub struct ShardController {
 }
 
 impl ShardController {
-    pub fn new(key: ShardKey, limits: ShardLimits, copy_budget: CopyBudget) -> Self {
+    pub fn new(
+        key: ShardKey,
+        limits: ShardLimits,
+        copy_budget: CopyBudget,
+        rack_distances: RackDistances,
+    ) -> Self {
         Self {
             limits,
             phase: Phase::Suspended,
@@ -212,7 +218,7 @@ impl ShardController {
             background_clients: BackgroundClients::default(),
             copy_budget,
             target_throttle: TargetThrottle::default(),
-            slow_replicas: SlowReplicas::default(),
+            slow_replicas: SlowReplicas::new(rack_distances),
             target_checks: BTreeMap::new(),
             rebuild_cursors: BTreeMap::new(),
             unreleased_cut: None,

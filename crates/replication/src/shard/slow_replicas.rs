@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use pipevol_protocol::{DiskId, Slowness, SlownessCause};
 
-use super::distance::Distance;
+use super::distance::{Distance, RackDistances};
 use super::excess_latency::{CheckInput, Latencies, Symptom, select_reference};
 use super::failure_detector::{Verdict, WaitKind};
 use super::health::is_recent;
@@ -115,6 +115,7 @@ pub(super) struct ClientActivity {
 #[derive(Default)]
 pub(super) struct SlowReplicas {
     histories: BTreeMap<DiskId, SlowHistory>,
+    rack_distances: RackDistances,
     pub comparison: LinkComparison,
     /// The end of the last delay of this process.
     resumed_at: Option<Instant>,
@@ -183,6 +184,10 @@ pub(super) fn is_dispensable(replicas: &ReplicaSet, peer: &Peer) -> bool {
 }
 
 impl SlowReplicas {
+    pub fn new(rack_distances: RackDistances) -> Self {
+        Self { rack_distances, ..Self::default() }
+    }
+
     pub fn get_history(&self, disk: DiskId) -> SlowHistory {
         self.histories.get(&disk).copied().unwrap_or_default()
     }
@@ -247,12 +252,14 @@ impl SlowReplicas {
             };
             let is_marked = replicas.outbox.policy.slow_links.contains(&disk);
             let history = self.histories.entry(disk).or_default();
-            link.latency.distance = history.distance.update_estimate(
-                now,
-                link.min_round_trip,
-                is_marked,
-                reference.ping,
-            );
+            let min_round_trip = link.min_round_trip.map(|round_trip| {
+                let rack = replicas.outbox.policy.copies.find_rack(disk);
+                rack.map_or(round_trip, |rack| {
+                    self.rack_distances.record_link(now, rack, round_trip)
+                })
+            });
+            link.latency.distance =
+                history.distance.update_estimate(now, min_round_trip, is_marked, reference.ping);
             if link.latency.lacks_cpu {
                 history.record_cpu_shortage(now);
             }

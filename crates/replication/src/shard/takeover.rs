@@ -162,7 +162,8 @@ mod tests {
     fn run_reconciliation(closed_link: Option<LinkId>) -> ShardController {
         let (now, members) = (Instant::now(), vec![DiskId(1), DiskId(2)]);
         let key = ShardKey { volume: VolumeId(1), shard: ShardIndex(0) };
-        let mut shard = ShardController::new(key, Default::default(), Default::default());
+        let mut shard =
+            ShardController::new(key, Default::default(), Default::default(), Default::default());
         let build_frame = |message| Frame::new(Epoch(0), message);
         for &disk in &members {
             let (attempt, discards_damaged, state, damage_count, space, known_stamps) =

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use pipevol_api::{NodeReport, VolumeAssignment};
 use pipevol_protocol::{OwnerId, VolumeId};
-use pipevol_replication::CopyBudget;
+use pipevol_replication::{CopyBudget, RackDistances};
 use pipevol_supervision::{
     AssignmentTracker, Handover, HandoverAction, HandoverStep, is_cache_confirmed,
 };
@@ -25,6 +25,7 @@ pub(super) struct ControllerProcess {
     node: NodeId,
     agent: Agent,
     copy_budget: CopyBudget,
+    rack_distances: RackDistances,
     tracker: AssignmentTracker,
     restart_times: BTreeMap<VolumeId, Instant>,
     is_stopping: bool,
@@ -49,6 +50,7 @@ impl ControllerProcess {
                 context.controller_markers.entry(node).or_default().clone(),
             ),
             copy_budget: CopyBudget::default(),
+            rack_distances: RackDistances::default(),
             restart_times: BTreeMap::new(),
             is_stopping: false,
             handover: None,
@@ -73,8 +75,15 @@ impl ControllerProcess {
         is_inherited: bool,
     ) -> &mut VolumeTask {
         let owner = OwnerId(context.environment.allocate_id().into());
-        let task =
-            VolumeTask::new(context, self.node, owner, assignment, &self.copy_budget, is_inherited);
+        let task = VolumeTask::new(
+            context,
+            self.node,
+            owner,
+            assignment,
+            &self.copy_budget,
+            &self.rack_distances,
+            is_inherited,
+        );
         self.tasks.entry(owner).or_insert(task)
     }
 

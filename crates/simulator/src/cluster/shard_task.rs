@@ -5,7 +5,9 @@ use std::ops::ControlFlow;
 use std::time::Instant;
 
 use pipevol_protocol::{DiskId, OwnerId, Request, Response, ShardKey, StoreRequest};
-use pipevol_replication::{CopyBudget, LinkId, ShardAction, ShardController, ShardLimits};
+use pipevol_replication::{
+    CopyBudget, LinkId, RackDistances, ShardAction, ShardController, ShardLimits,
+};
 
 use super::Context;
 use super::link_end::{LinkEnd, LinkInput};
@@ -28,9 +30,10 @@ impl ShardTask {
         key: ShardKey,
         limits: ShardLimits,
         budget: CopyBudget,
+        rack_distances: RackDistances,
     ) -> Self {
         let endpoint = Endpoint { node, machine: Machine::Shard(owner, key.shard) };
-        let controller = ShardController::new(key, limits, budget);
+        let controller = ShardController::new(key, limits, budget, rack_distances);
         Self { endpoint, owner, key, controller, links: BTreeMap::new() }
     }
 

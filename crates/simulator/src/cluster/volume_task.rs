@@ -10,7 +10,7 @@ use pipevol_protocol::{
     CommitRequest, ExportId, ForwardRequest, GroupProgress, OwnerId, ShardIndex, ShardKey, View,
     VolumeEvent, VolumeEventKind, VolumeId,
 };
-use pipevol_replication::{ClientId, CopyBudget, HostEvidence};
+use pipevol_replication::{ClientId, CopyBudget, HostEvidence, RackDistances};
 use pipevol_supervision::pipeline::WriteOrder;
 use pipevol_supervision::{
     DriverAction, HandoverObstacle, HandoverStep, HeadClients, VolumeDriver,
@@ -74,6 +74,7 @@ impl VolumeTask {
         owner: OwnerId,
         assignment: &VolumeAssignment,
         copy_budget: &CopyBudget,
+        rack_distances: &RackDistances,
         is_inherited: bool,
     ) -> Self {
         let (spec, limits) = (&assignment.spec, context.config.shard_limits);
@@ -86,6 +87,7 @@ impl VolumeTask {
                     ShardKey { volume: spec.id, shard },
                     limits,
                     copy_budget.clone(),
+                    rack_distances.clone(),
                 ),
             )
         });

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use pipevol_api::ManagerPolicy;
 use pipevol_checker::Request;
-use pipevol_protocol::{Operation, SlownessCause, VolumeEventKind};
+use pipevol_protocol::{Operation, SlownessCause, VolumeEventKind, VolumeId};
 use pipevol_replication::{STRIPE_BYTES, ShardLimits};
 
 use crate::rebuild::damage_block;
@@ -193,6 +193,34 @@ fn member_that_has_always_been_distant_stays() -> CheckResult {
     assert!(restart_beside_delayed_node(&mut simulation)? >= 20 * MILLISECOND);
     run_load(&mut simulation, 9 * SECOND)?;
     assert_eq!(simulation.get_eviction_count(), 0);
+    Ok(())
+}
+
+#[test]
+fn member_that_has_always_been_delayed_is_evicted_unless_its_whole_rack_is() -> CheckResult {
+    for delayed_count in [1, 2] {
+        let config =
+            ClusterConfig { replica_node_count: 4, controller_node_count: 1, ..Default::default() };
+        let mut simulation = Simulation::start(config, WorkloadConfig::default());
+        let rack = [NodeId::Replica(0), NodeId::Replica(1)];
+        for node in rack {
+            simulation.cluster.set_rack(node, "shared");
+            simulation.cluster.restart_node(node)?;
+        }
+        simulation.run_for(SECOND)?;
+        simulation.create_volume(VOLUME, VolumeConfig::default())?;
+        simulation.create_volume(VolumeId(2), VolumeConfig::default())?;
+        let members = simulation.cluster.list_member_nodes(VOLUME);
+        let [member, neighbor] = if members.contains(&rack[0]) { rack } else { [rack[1], rack[0]] };
+        assert!(simulation.cluster.list_member_nodes(VolumeId(2)).contains(&neighbor));
+        let delay = NetworkFaults { constant_delay: 10 * MILLISECOND, ..Default::default() };
+        for node in &[member, neighbor][..delayed_count] {
+            simulation.cluster.set_network_faults(*node, delay);
+        }
+        restart_beside_delayed_node(&mut simulation)?;
+        let is_member = simulation.cluster.list_member_nodes(VOLUME).contains(&member);
+        assert_eq!(is_member, delayed_count == 2);
+    }
     Ok(())
 }
 
