@@ -6,6 +6,7 @@ import random
 import re
 import tempfile
 import time
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -138,16 +139,24 @@ class Fleet:
         """Returns the most open files of one manager, nearly all of which are connections."""
         return max(len(os.listdir(f"/proc/{pid}/fd")) for pid in self._list_pids("manager"))
 
+    @contextlib.contextmanager
+    def confine_daemons(self, core_divisor: int) -> Iterator[None]:
+        """Leaves all daemons together only a part of their cores."""
+        cores, pids = sorted(os.sched_getaffinity(0)), self._list_pids("*")
+        set_affinity(pids, cores[: max(1, len(cores) // core_divisor)])
+        try:
+            yield
+        finally:
+            set_affinity(pids, cores)
+            self._pin_control_plane()
+
     def _list_pids(self, role):
         return list(filter(None, map(self.cluster.get_pid, self.cluster.list_node_names(role))))
 
     def _pin_control_plane(self):
-        if not self._control_cores:
-            return
-        for pid in self._list_pids("manager") + (self.etcd.list_pids() if self.etcd else []):
-            for thread_id in os.listdir(f"/proc/{pid}/task"):
-                with contextlib.suppress(ProcessLookupError):
-                    os.sched_setaffinity(int(thread_id), self._control_cores)
+        if self._control_cores:
+            pids = self._list_pids("manager") + (self.etcd.list_pids() if self.etcd else [])
+            set_affinity(pids, self._control_cores)
 
     def _create_tenant(self, index, request_rate):
         name = f"volume-{index}"
@@ -158,6 +167,13 @@ class Fleet:
         if (index + 1) % PROGRESS_VOLUME_COUNT == 0:
             report_progress(f"attached about {index + 1} volumes")
         return Tenant(name, uri, size_bytes, self.options.volume_data // BLOCK_BYTES, request_rate)
+
+
+def set_affinity(pids: list[int], cores: list[int]) -> None:
+    for pid in pids:
+        for thread_id in os.listdir(f"/proc/{pid}/task"):
+            with contextlib.suppress(ProcessLookupError):
+                os.sched_setaffinity(int(thread_id), cores)
 
 
 def count_listen_overflows():

@@ -3,11 +3,10 @@
 import contextlib
 import signal
 import statistics
-import subprocess
 import time
 from collections.abc import Callable
 
-from harness import HarnessError, get_core_count
+from harness import HarnessError
 
 from .fleet import MIB, Fleet
 from .page import use_fleet_page
@@ -21,7 +20,7 @@ MAX_IDLE_DURATION_S = 10
 STARVATION_DURATION_S = 15
 # A starved manager runs for a twentieth of the time.
 MANAGER_RUN_S, MANAGER_PAUSE_S = 0.01, 0.19
-BUSY_PROCESSES_PER_CORE = 16
+STARVED_CORE_DIVISOR = 4
 
 
 @contextlib.contextmanager
@@ -117,15 +116,11 @@ def starve_manager(fleet: Fleet, metrics: dict[str, float]) -> None:
 
 
 def starve_machine(fleet: Fleet, metrics: dict[str, float]) -> None:
-    def run_busy_processes() -> None:
-        command = ["timeout", str(STARVATION_DURATION_S), "sh", "-c", "while :; do :; done"]
-        process_count = BUSY_PROCESSES_PER_CORE * get_core_count()
-        for process in [
-            subprocess.Popen(command, start_new_session=True) for _ in range(process_count)
-        ]:
-            process.wait()
+    def confine_daemons() -> None:
+        with fleet.confine_daemons(STARVED_CORE_DIVISOR):
+            time.sleep(STARVATION_DURATION_S)
 
-    measure_starvation(fleet, metrics, run_busy_processes)
+    measure_starvation(fleet, metrics, confine_daemons)
 
 
 def kill_leading_manager(fleet, metrics):
