@@ -71,7 +71,7 @@ def measure_reads(fleet: Any, uris: list[str]) -> str:
     ]
     with ThreadPoolExecutor() as executor:
         loops = executor.submit(describe_loops, pid)
-        return f"{fleet.measure_reads(uris, flags):.0f} MiB/s; loops {loops.result()}"
+        return f"{sum(fleet.measure_reads(uris, flags)):.0f} MiB/s; loops {loops.result()}"
 
 
 def create_clones(fleet: Any) -> list[str]:

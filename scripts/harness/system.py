@@ -54,6 +54,11 @@ def read_cpu_seconds(pid):
     return time.clock_gettime(~pid << 3 | 2)
 
 
+def read_stolen_seconds() -> float:
+    """The CPU time that a hypervisor has withheld from this machine since its boot."""
+    return int(Path("/proc/stat").read_text().split()[8]) / os.sysconf("SC_CLK_TCK")
+
+
 def read_process_usage(pid):
     counters = read_counters(f"/proc/{pid}/status")
     return ProcessUsage(
