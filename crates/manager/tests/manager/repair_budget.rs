@@ -229,3 +229,19 @@ fn lost_server_and_rack_are_repaired_near_the_limit_of_one_stream() {
         assert!(minutes[2] < 8.0 * stream_minutes, "{name}: {minutes:?}");
     }
 }
+
+#[test]
+fn drain_finishes_although_every_target_crawls() {
+    let policy =
+        ManagerPolicy { replacement_grace_ms: 2000, rebalancing: false, ..Default::default() };
+    let mut fleet = Fleet::with_policy(1, 3, 3, policy);
+    create_filled_volumes(&mut fleet, 4, 16 << 20);
+    (3..12).for_each(|index| fleet.add_node(&format!("r{index}"), NodeRole::Replica, index));
+    // A copy takes 64 s on any disk, as when the controller node lacks CPU time.
+    set_copy_rates(&mut fleet, 256 << 10, GIB);
+    fleet.run_seconds(1);
+    fleet.change_node("r0", NodeAction::Drain).unwrap();
+    fleet.run_seconds(200);
+    assert_eq!(fleet.manager.get_node("r0").unwrap().volume_count, 0);
+    assert!(count_events(&fleet, EventKind::ReplicaPlaced) <= 4 * 4);
+}

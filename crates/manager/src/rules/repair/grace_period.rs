@@ -2,6 +2,9 @@
 //!
 //! Every second counts, and progress takes seconds back. So a rebuild that fails, crawls, or is queued behind
 //! such rebuilds exceeds the period, and one that is long but fast never does.
+//!
+//! A volume with all its copies drops a stalled target, and starts again on another. If the sources or the controller
+//! are the cause, every target would stall, so each gets twice as long as the previous one.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -25,9 +28,13 @@ const MIN_STALL_DURATION: Duration = Duration::from_secs(10);
 const MIN_PROGRESS_BYTES_PER_SECOND: u32 = 1 << 20;
 /// After this many attempts that did not raise the cursor, copied bytes are taken for repeated work.
 const MAX_FAILED_ATTEMPT_COUNT: u32 = 2;
+/// With the default grace period, the longest stall is then about an hour.
+const MAX_DOUBLING_COUNT: u32 = 6;
 
 #[derive(Default)]
 pub(super) struct GraceTimer {
+    /// The volume's entry in `Repair::stalled_move_counts` when the replica was placed.
+    earlier_stall_count: u32,
     /// The time for which the replica was unreachable, or did not start an admitted rebuild.
     failed_duration: Duration,
     /// The time for which the replica was reachable, and its rebuild made too little progress.
@@ -46,6 +53,14 @@ pub(super) struct GraceTimer {
 }
 
 impl GraceTimer {
+    pub fn new(earlier_stall_count: u32) -> Self {
+        Self { earlier_stall_count, ..Self::default() }
+    }
+
+    fn extend_period(&self, period: Duration) -> Duration {
+        period.saturating_mul(1 << self.earlier_stall_count.min(MAX_DOUBLING_COUNT))
+    }
+
     /// `copied_bytes` are those since the previous call. They count for an attempt that catches up below its cursor.
     /// `sharing_count` is the most rebuilds that run on one of this rebuild's disks.
     pub fn record_progress(&mut self, progress_bytes: u64, copied_bytes: u64, sharing_count: u64) {
@@ -93,8 +108,9 @@ impl Repair {
 
 impl Rebuild {
     fn is_stalled(&self) -> bool {
-        let GraceTimer { stalled_duration, credit, .. } = self.grace_timer;
-        stalled_duration >= MIN_STALL_DURATION && credit < SWEEP_INTERVAL
+        let timer = &self.grace_timer;
+        timer.stalled_duration >= timer.extend_period(MIN_STALL_DURATION)
+            && timer.credit < SWEEP_INTERVAL
     }
 }
 
@@ -190,10 +206,11 @@ pub(super) fn age_rebuilds(cluster: &mut Cluster) {
         let had_exceeded = has_exceeded_grace_period(cluster, id, disk);
         let has_disk_progress = disk_progress.get(&disk).copied();
         let delays = measure_delays(cluster, key, has_disk_progress);
-        // Without a bound, a replica that recovers would need as much progress as it has been absent.
-        let stall_period = cluster.term.get_replacement_grace().max(MIN_STALL_DURATION);
-        let max_duration = stall_period + SWEEP_INTERVAL;
         let rebuild = cluster.repair.rebuilds.get_mut(&key).expect("a listed rebuild exists");
+        let stall_period = cluster.term.get_replacement_grace().max(MIN_STALL_DURATION);
+        let stall_period = rebuild.grace_timer.extend_period(stall_period);
+        // Without a bound, a replica that recovers would need as much progress as it has been absent.
+        let max_duration = stall_period + SWEEP_INTERVAL;
         let GraceTimer { failed_duration, stalled_duration, credit, .. } = &mut rebuild.grace_timer;
         // Only its own progress returns a replica that has a replacement.
         let is_waiting =
@@ -205,7 +222,15 @@ pub(super) fn age_rebuilds(cluster: &mut Cluster) {
         let timer = &mut rebuild.grace_timer;
         timer.has_stall_expired = timer.stalled_duration > stall_period
             || (timer.has_stall_expired && !timer.stalled_duration.is_zero());
-        rebuild.has_timed_out &= rebuild.grace_timer.credit < SWEEP_INTERVAL;
+        rebuild.has_timed_out &= timer.credit < SWEEP_INTERVAL;
+        // A disk is replaced as slow after a shorter stall than its replicas' own period.
+        if timer.stalled_duration >= timer.extend_period(MIN_STALL_DURATION) {
+            let stall_count = timer.earlier_stall_count.saturating_add(1);
+            if volumes::has_all_copies(cluster, &cluster.volumes[&id]) {
+                let count = cluster.repair.stalled_move_counts.entry(id).or_default();
+                *count = stall_count.max(*count);
+            }
+        }
         if has_exceeded_grace_period(cluster, id, disk) != had_exceeded {
             cluster.repair.queue_repair(&cluster.volumes, id);
             if !had_exceeded && cluster.volumes[&id].record.has_moving_replica() {

@@ -62,6 +62,8 @@ pub struct Repair {
     reservations: BTreeMap<DiskId, BTreeMap<VolumeId, u64>>,
     budgets: Budgets,
     move_backoff: MoveBackoff,
+    /// How many targets in a row have stalled while their volume had all its copies.
+    stalled_move_counts: BTreeMap<VolumeId, u32>,
     /// The disks on which a rebuild has joined since the last sweep.
     joined_disks: BTreeSet<DiskId>,
     needs_scheduling: bool,
@@ -80,6 +82,7 @@ impl Repair {
             reservations: BTreeMap::new(),
             budgets: Budgets::default(),
             move_backoff: MoveBackoff::default(),
+            stalled_move_counts: BTreeMap::new(),
             joined_disks: BTreeSet::new(),
             needs_scheduling: false,
             scheduled_at: now,
@@ -127,6 +130,7 @@ impl Repair {
         self.blocked_volumes.remove(&record.id);
         self.placement_refusals.remove(&record.id);
         self.move_backoff.forget_volume(record.id);
+        self.stalled_move_counts.remove(&record.id);
         for disk in record.iter_disks() {
             self.rebuilds.remove(&(record.id, disk));
         }

@@ -61,16 +61,23 @@ impl Repair {
         let range = (id, DiskId(0))..=(id, DiskId(u128::MAX));
         let ended = self.rebuilds.extract_if(range, |(_, disk), _| !needs_rebuild(*disk));
         for (key @ (_, disk), rebuild) in ended {
-            self.joined_disks.extend(record.is_member(disk).then_some(disk));
+            if record.is_member(disk) {
+                self.joined_disks.insert(disk);
+                self.stalled_move_counts.remove(&id);
+            }
             self.ending_rebuilds
                 .extend((rebuild.admission != Admission::Queued).then_some((key, 0)));
         }
+        // A volume that lacks a copy keeps its stalled targets, and soon tries a further one.
+        let lacks_copy = record.membership.healthy_set.len() < record.replica_count.into();
+        let earlier_stall_count =
+            self.stalled_move_counts.get(&id).copied().filter(|_| !lacks_copy).unwrap_or(0);
         for disk in record.iter_disks().filter(|disk| needs_rebuild(*disk)) {
             self.rebuilds.entry((id, disk)).or_insert(Rebuild {
                 admission: Admission::Queued,
                 active_at: now,
                 has_timed_out: false,
-                grace_timer: GraceTimer::default(),
+                grace_timer: GraceTimer::new(earlier_stall_count),
                 used_bytes: None,
                 reported_copied_bytes: None,
                 copied_bytes: 0,
