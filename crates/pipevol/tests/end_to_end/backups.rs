@@ -275,28 +275,61 @@ fn cancelled_jobs_release_the_snapshot_and_the_name() {
     assert_pattern(&restore_backup(&cluster, &id, "copy"), 0..16 * MIB, Pattern(1));
 }
 
-#[test]
-fn old_metadata_neither_repeats_a_finished_restore_nor_deletes_its_volume() {
-    let (cluster, id) = start_cluster_with_backup();
-    let job_id = start_slow_job(&cluster, &format!("restore {id} copy"));
+/// Backs up the metadata during a restore to volume `copy`, which then finishes. Returns the job's id.
+fn restore_beside_metadata_backup(cluster: &TestCluster, arguments: &str) -> String {
+    let job_id = start_slow_job(cluster, arguments);
     cluster.run_command("metadata backup backup.json");
-    assert_eq!(wait_for_job(&cluster, &job_id, |_| true).status.state, JobState::Running);
+    assert_eq!(wait_for_job(cluster, &job_id, |_| true).status.state, JobState::Running);
     cluster.set_disk_faults("--latency 0ms");
-    assert_eq!(wait_for_job(&cluster, &job_id, |_| false).status.state, JobState::Completed);
-    write_pattern(&cluster.run_command("volume attach copy"), 0..16 * MIB, Pattern(2));
+    assert_eq!(wait_for_job(cluster, &job_id, |_| false).status.state, JobState::Completed);
+    job_id
+}
 
+fn restore_metadata(cluster: &TestCluster) {
     cluster.kill_all_nodes().unwrap();
     cluster.wipe_node("manager-1");
     cluster
         .run_command("metadata restore backup.json --manager-config nodes/manager-1/config.toml");
     cluster.start_stopped_nodes();
-    cluster.run_command("metadata recover --yes");
-    assert_eq!(wait_for_job(&cluster, &job_id, |_| false).status.state, JobState::Failed);
-    // A cancelled restore is cleaned up by the same sweep that would delete the recovered volume.
-    let cancelled = start_slow_job(&cluster, &format!("restore {id} other"));
+}
+
+/// A cancelled restore is cleaned up by the same sweep that would delete a recovered volume.
+fn wait_for_cleanup(cluster: &TestCluster, backup_id: &str, expected_names: &[&str]) {
+    let cancelled = start_slow_job(cluster, &format!("restore {backup_id} other"));
     cluster.run_command(&format!("backup cancel {cancelled}"));
     cluster.set_disk_faults("--latency 0ms");
-    let name = format!("restoring-{job_id}");
-    wait_until(|| list_volume_names(&cluster), |names| names == &["db", &name]);
-    assert_pattern(&cluster.run_command(&format!("volume attach {name}")), 0..16 * MIB, Pattern(2));
+    wait_until(|| list_volume_names(cluster), |names| names == expected_names);
+}
+
+#[test]
+fn old_metadata_neither_repeats_a_finished_restore_nor_deletes_its_volume() {
+    let (cluster, id) = start_cluster_with_backup();
+    let job_id = restore_beside_metadata_backup(&cluster, &format!("restore {id} copy"));
+    write_pattern(&cluster.run_command("volume attach copy"), 0..16 * MIB, Pattern(2));
+
+    restore_metadata(&cluster);
+    cluster.run_command("metadata recover --yes");
+    assert_eq!(wait_for_job(&cluster, &job_id, |_| false).status.state, JobState::Completed);
+    wait_for_cleanup(&cluster, &id, &["copy", "db"]);
+    assert_pattern(&cluster.run_command("volume attach copy"), 0..16 * MIB, Pattern(2));
+}
+
+#[test]
+fn recovered_restore_leaves_its_name_to_a_later_volume() {
+    let (cluster, id) = start_cluster_with_backup();
+    let job_id =
+        restore_beside_metadata_backup(&cluster, &format!("restore {id} copy --replicas 1"));
+    let node = block_on(cluster.client.get_volume("copy")).unwrap().replicas[0].node.clone();
+    // No store has a marker of the deletion.
+    cluster.kill_node(&node);
+    cluster.run_command("volume delete copy --yes");
+    cluster.run_command(&format!("node cordon {node}"));
+    cluster.run_command("volume create copy --size 16M --replicas 1");
+    write_pattern(&cluster.run_command("volume attach copy"), 0..16 * MIB, Pattern(2));
+
+    restore_metadata(&cluster);
+    cluster.run_command("metadata recover --yes");
+    assert_eq!(wait_for_job(&cluster, &job_id, |_| false).status.state, JobState::Failed);
+    wait_for_cleanup(&cluster, &id, &["copy", &format!("copy-{job_id}"), "db"]);
+    assert_pattern(&cluster.run_command("volume attach copy"), 0..16 * MIB, Pattern(2));
 }

@@ -99,7 +99,7 @@ impl JobRecord {
             }
             Subject::Restore { .. } if !record.is_restoring => Err(
                 "the metadata was recovered, so the restore may have finished earlier; its volume is kept \
-                 under its temporary name",
+                 under another name",
             ),
             Subject::Restore { history } if is_salvaging || history != get_history(record) => {
                 Err("its volume was salvaged")
@@ -118,6 +118,15 @@ impl JobRecord {
             return;
         }
         let volume = cluster.volumes.get(&id).ok_or("its volume was deleted");
+        // A metadata recovery has found the volume under the name that only this job can give it.
+        if self.info.kind == JobKind::Restore
+            && volume.is_ok_and(|volume| {
+                !volume.record.is_restoring && volume.record.name == self.info.volume
+            })
+        {
+            self.info.status.completed_bytes = self.info.size_bytes;
+            return self.end_job(cluster, now, Ok(()));
+        }
         match (volume.and_then(|volume| self.plan_action(volume)), self.report.take()) {
             (Err(reason), _) => self.end_job(cluster, now, Err(reason.into())),
             (Ok(Some(_)), Some(report)) => self.apply_report(cluster, now, report),

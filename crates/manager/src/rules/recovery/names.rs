@@ -33,6 +33,7 @@ impl Renaming {
     /// The export of a deleted volume could take the address and the clients of its successor's.
     pub fn apply_to(&self, record: &mut VolumeRecord) {
         (record.name, record.ambiguous_name) = (self.new_name.clone(), self.ambiguous_name.clone());
+        record.is_restoring = false;
         record.remove_exports();
     }
 }
@@ -87,7 +88,8 @@ impl Recovery {
         let is_ambiguous = ranks.values().filter(|rank| Some(*rank) == highest).count() > 1;
         let loses_name = |(id, rank): &(&VolumeId, &NameRank)| {
             (is_ambiguous || Some(*rank) != highest)
-                && cluster.volumes.find_record(**id).is_none_or(|record| record.name == name)
+                && (cluster.volumes.find_record(**id))
+                    .is_none_or(|record| record.name == name || record.is_restoring)
         };
         let build_renaming = |(id, _): (&VolumeId, &NameRank)| {
             let suffix = format!("-{id}");

@@ -85,8 +85,13 @@ impl Recovery {
 }
 
 impl Assessment<'_> {
+    /// The record, unless it has the temporary name of a restore that may have finished since.
+    pub fn find_named_record(&self) -> Option<&VolumeRecord> {
+        self.record.filter(|record| !record.is_restoring)
+    }
+
     pub fn get_name(&self) -> String {
-        self.record
+        self.find_named_record()
             .or(self.description)
             .map_or_else(|| self.id.to_string(), |record| record.name.clone())
     }

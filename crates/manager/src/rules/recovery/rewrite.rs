@@ -64,7 +64,7 @@ impl Assessment<'_> {
         {
             record.remove_exports();
         }
-        if let Some(recorded) = self.record {
+        if let Some(recorded) = self.find_named_record() {
             if self.is_renamed_to(&recorded.name) {
                 record.remove_exports();
             }
