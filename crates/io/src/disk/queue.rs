@@ -22,6 +22,7 @@ use super::ring::{RingMessage, RingTransfer};
 use super::store_files::StoreFiles;
 use super::tasks::DiskTasks;
 use super::transfer::{RunsWrite, Transfer};
+use super::workers::JobSequence;
 use super::write_task::{WriteMessage, WriteTaskHandle};
 use super::{Disk, DiskEngine};
 use crate::{Context, lock_mutex};
@@ -55,6 +56,8 @@ struct Shared {
     waker: Waker,
     /// A completed writeback does not wake the task.
     defers_writeback: AtomicBool,
+    /// The writes to memory that wait for a change of space. Concurrent ones would spin on the file's lock.
+    blocked_writes: JobSequence,
     _guard: Box<dyn Send + Sync>,
 }
 
@@ -109,6 +112,7 @@ impl DiskQueue {
             completions: Mutex::default(),
             waker: context.get_waker().clone(),
             defers_writeback: false.into(),
+            blocked_writes: JobSequence::default(),
             _guard: Box::new(guard),
         };
         Self {
@@ -540,8 +544,8 @@ impl PendingRequest {
         if disk.engine != DiskEngine::Inline || self.shared.files.is_direct(write.file) {
             return self.split_runs(write).for_each(|(part, run)| part.transfer_on_worker(run));
         }
-        let write = write.clone();
-        disk.workers.transfers.spawn_job(move || {
+        let (write, sequence) = (write.clone(), self.shared.blocked_writes.clone());
+        disk.workers.transfers.append_job(&sequence, move || {
             self.wait_while_stalled(false);
             let result = self.shared.files.write_runs(self.volume, &write);
             self.complete_with(result);
@@ -574,11 +578,17 @@ impl PendingRequest {
     pub fn transfer_on_worker(mut self, transfer: Transfer) {
         self.flush_ticket = None;
         let disk = self.shared.files.disk.clone();
-        disk.workers.transfers.spawn_job(move || {
+        let sequence = (disk.engine == DiskEngine::Inline && transfer.is_write())
+            .then(|| self.shared.blocked_writes.clone());
+        let job = move || {
             self.wait_while_stalled(false);
             let result = self.shared.files.execute_transfer(self.volume, transfer);
             self.complete_with(result);
-        });
+        };
+        match sequence {
+            Some(sequence) => disk.workers.transfers.append_job(&sequence, job),
+            None => disk.workers.transfers.spawn_job(job),
+        }
     }
 }
 

@@ -1,8 +1,27 @@
 //! The threads that make one disk's blocking calls. They start on demand and exit when idle.
 
+use std::collections::VecDeque;
 use std::io;
+use std::sync::{Arc, Mutex};
 
 use tokio::runtime::{Builder, Runtime};
+
+use crate::lock_mutex;
+
+type Job = Box<dyn FnOnce() + Send>;
+
+/// Jobs that one worker runs in order. The queue is present while that worker runs.
+#[derive(Clone, Default)]
+pub(super) struct JobSequence(Arc<Mutex<Option<VecDeque<Job>>>>);
+
+impl JobSequence {
+    fn take_next_job(&self) -> Option<Job> {
+        let mut queue = lock_mutex(&self.0);
+        let job = queue.as_mut()?.pop_front();
+        queue.take_if(|_| job.is_none());
+        job
+    }
+}
 
 /// The pools are separate, so that stalled syncs never delay a write or a flush, and a long list of removals
 /// delays neither.
@@ -39,6 +58,19 @@ impl WorkerPool {
             runtime.spawn_blocking(job);
         }
     }
+
+    pub fn append_job(&self, sequence: &JobSequence, job: impl FnOnce() + Send + 'static) {
+        let mut queue = lock_mutex(&sequence.0);
+        let needs_worker = queue.is_none();
+        queue.get_or_insert_default().push_back(Box::new(job));
+        drop(queue);
+        if needs_worker {
+            let sequence = sequence.clone();
+            self.spawn_job(move || {
+                std::iter::from_fn(|| sequence.take_next_job()).for_each(|job| job())
+            });
+        }
+    }
 }
 
 impl Drop for WorkerPool {
@@ -46,6 +78,30 @@ impl Drop for WorkerPool {
     fn drop(&mut self) {
         if let Some(runtime) = self.0.take() {
             runtime.shutdown_background();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc::channel;
+
+    use super::*;
+
+    #[test]
+    fn sequence_runs_in_order_on_one_thread_and_again_after_its_end() {
+        let (pool, sequence) = (WorkerPool::new("test", 8).unwrap(), JobSequence::default());
+        for _ in 0..100 {
+            let ((start_sender, start_receiver), (sender, receiver)) = (channel(), channel());
+            pool.append_job(&sequence, move || start_receiver.recv().unwrap());
+            for index in 0..8 {
+                let sender = sender.clone();
+                let job = move || sender.send((index, std::thread::current().id())).unwrap();
+                pool.append_job(&sequence, job);
+            }
+            start_sender.send(()).unwrap();
+            let results = Vec::from_iter(receiver.iter().take(8));
+            assert_eq!(results, Vec::from_iter((0..8).map(|index| (index, results[0].1))));
         }
     }
 }

@@ -3,6 +3,8 @@
 //! A write without its space is acknowledged only after the whole backlog. A slow device delays allocations too, so
 //! a busy store keeps space for as many writes as the staging ring can take. See `journal/slow-disk.md`.
 
+use std::ops::Range;
+
 use super::budget::SpaceCharge;
 use super::monitor::Pressure;
 use super::release::{build_punch, start_release};
@@ -73,8 +75,7 @@ pub fn poll_reserve_check(context: &Context) -> Option<u32> {
 
 /// An error only leaves the next writes unstaged. They then report it.
 pub async fn extend_slot_reserve(context: &Context, slot_count: u32) -> Result<()> {
-    let find_range = || context.slots.borrow_mut().find_unallocated(slot_count, &context.tuning);
-    while let Some((number, offsets)) = find_range() {
+    let start_allocation = |(number, offsets): (usize, Range<u32>)| {
         let file = build_file_id(FileKind::Segment, number);
         let (offset, length) = to_byte_range(&offsets);
         let mut charge = SpaceCharge::new(context.space.borrow().get_budget().clone());
@@ -83,14 +84,27 @@ pub async fn extend_slot_reserve(context: &Context, slot_count: u32) -> Result<(
         context.space.borrow_mut().preallocated_bytes += growth_bytes;
         let request =
             context.directory().start_request(DiskOperation::Allocate { file, offset, length });
-        if request.await.is_err() {
-            tracing::debug!("store cannot allocate space for its next writes");
-            context.space.borrow_mut().preallocated_bytes = 0;
-            break;
+        (number, offsets, charge, request)
+    };
+    let mut has_failed = false;
+    while !has_failed {
+        let ranges = context.slots.borrow_mut().list_unallocated(slot_count, &context.tuning);
+        if ranges.is_empty() {
+            return Ok(());
         }
-        context.slots.borrow_mut().segments[number].record_allocation(offsets);
-        context.log.borrow_mut().unsynced_allocations.insert(file);
+        let allocations = Vec::from_iter(ranges.into_iter().map(start_allocation));
+        for (number, offsets, _charge, request) in allocations {
+            if request.await.is_err() {
+                has_failed = true;
+                continue;
+            }
+            context.slots.borrow_mut().segments[number].record_allocation(offsets);
+            let file = build_file_id(FileKind::Segment, number);
+            context.log.borrow_mut().unsynced_allocations.insert(file);
+        }
     }
+    tracing::debug!("store cannot allocate space for its next writes");
+    context.space.borrow_mut().preallocated_bytes = 0;
     Ok(())
 }
 

@@ -23,6 +23,8 @@ const MAX_OPEN_SEGMENTS: usize = 8;
 const OPEN_LOOKAHEAD_DIVISOR: u64 = 16;
 /// Bounds one request for host space, for which the next writes may be waiting. On tmpfs it takes as long as a write.
 const RESERVES_PER_ALLOCATION: u32 = 4;
+/// tmpfs allocates the pages of one file under one lock, at half the rate at which a store can fill them.
+const MAX_CONCURRENT_ALLOCATIONS: usize = 4;
 /// A store with a backlog skips the gaps below the first of these that leaves most of the free space.
 const BACKLOG_GAP_LENGTHS: [u32; 3] = [16, 8, 4];
 /// The segment numbers that are kept for the writes in flight once a store reports itself full.
@@ -196,13 +198,13 @@ impl SlotAllocator {
         (Slot::new(number, offsets.start), count)
     }
 
-    /// If one of about the next `slot_count` slots may lack host space, returns a range to allocate. It
-    /// covers as many slots again, up to [`StoreTuning::max_reserve_slots`], so that allocations are rare.
-    pub fn find_unallocated(
+    /// Returns a range to allocate for each of the first segments in which one of about the next `slot_count` slots may
+    /// lack host space. It covers as many slots again, up to [`StoreTuning::max_reserve_slots`], so that allocations are rare.
+    pub fn list_unallocated(
         &mut self,
         slot_count: u32,
         tuning: &StoreTuning,
-    ) -> Option<(usize, Range<u32>)> {
+    ) -> Vec<(usize, Range<u32>)> {
         let open =
             self.open.iter().map(|open| (open.number, open.remaining.clone(), open.free_count));
         let empty = Segment::default();
@@ -218,8 +220,11 @@ impl SlotAllocator {
         let mut numbers = BTreeSet::new();
         let mut candidates = (open.chain(tails).filter(|(.., free_count)| *free_count > 0))
             .take_while(|(number, ..)| numbers.insert(*number));
-        let (number, offsets) = loop {
-            let (number, offsets, free_count) = candidates.next().filter(|_| needed_count > 0)?;
+        let mut ranges = Vec::new();
+        while needed_count > 0
+            && ranges.len() < MAX_CONCURRENT_ALLOCATIONS
+            && let Some((number, offsets, free_count)) = candidates.next()
+        {
             let find_end = |count: u32| {
                 let length = offsets.len() as u64 * u64::from(count.min(free_count));
                 offsets.start + (length / u64::from(free_count)) as u32
@@ -229,13 +234,15 @@ impl SlotAllocator {
                 let is_started = segment.allocated.contains(&offsets.start);
                 let start = if is_started { segment.allocated.end } else { offsets.start };
                 let max_end = start + RESERVES_PER_ALLOCATION * tuning.max_reserve_slots as u32;
-                break (number, start..find_end(needed_count + extra_count).min(max_end));
+                ranges.push((number, start..find_end(needed_count + extra_count).min(max_end)));
             }
             needed_count = needed_count.saturating_sub(free_count);
-        };
-        let segment = self.extend_segment(number, 0);
-        segment.reserved_end = segment.reserved_end.max(offsets.end);
-        Some((number, offsets))
+        }
+        for (number, offsets) in &ranges {
+            let segment = self.extend_segment(*number, 0);
+            segment.reserved_end = segment.reserved_end.max(offsets.end);
+        }
+        ranges
     }
 
     pub fn finish_release(&mut self, number: usize) {
@@ -453,9 +460,20 @@ mod tests {
         allocator.extend_segment(0, 8);
         allocator.open_segment(0, Bitmap::from_bytes(&[0b0000_1111]), None, false);
         allocator.extend_segment(0, 64);
-        let (number, offsets) = allocator.find_unallocated(32, &tuning).unwrap();
+        let (number, offsets) = allocator.list_unallocated(32, &tuning).remove(0);
         allocator.segments[number].record_allocation(offsets);
-        assert_eq!(allocator.find_unallocated(32, &tuning), None);
+        assert_eq!(allocator.list_unallocated(32, &tuning), []);
+    }
+
+    #[test]
+    fn reserve_of_several_segments_is_allocated_at_once() {
+        let (mut allocator, tuning) = (SlotAllocator::default(), StoreTuning::default());
+        let capacity = tuning.min_segment_slots;
+        let ranges = allocator.list_unallocated(6 * capacity, &tuning);
+        assert_eq!(ranges, [0, 1, 2, 3].map(|number| (number, 0..capacity)));
+        allocator.segments[1].record_allocation(0..capacity);
+        let ranges = allocator.list_unallocated(6 * capacity, &tuning);
+        assert_eq!(ranges, [0, 2, 3, 4].map(|number| (number, 0..capacity)));
     }
 
     #[test]
