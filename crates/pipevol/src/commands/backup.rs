@@ -19,7 +19,7 @@ use crate::terminal::{
     start_spinner,
 };
 
-const MIN_POLL_INTERVAL: Duration = Duration::from_millis(5);
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(3);
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// Without a terminal, the progress is printed at this interval.
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
@@ -217,7 +217,7 @@ async fn wait_for_job(client: &Client, id: JobId) -> Result<JobInfo> {
                 if answered_at.elapsed() < MANAGER_TIMEOUT => {}
             Err(error) => bail!("cannot follow job {id}, which may still run: {error}"),
         }
-        tokio::time::sleep((spinner.elapsed() / 20).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL))
+        tokio::time::sleep((spinner.elapsed() / 100).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL))
             .await;
     }
 }

@@ -28,7 +28,14 @@ pub enum Resource {
 
 /// Shared by the shards of one controller node. It has a window only for a resource with an account.
 #[derive(Clone, Default)]
-pub struct CopyBudget(Arc<Mutex<BTreeMap<Resource, Window>>>);
+pub struct CopyBudget(Arc<Mutex<State>>);
+
+#[derive(Default)]
+struct State {
+    windows: BTreeMap<Resource, Window>,
+    /// A new window starts with this knowledge, so that a short job on an idle node is fast.
+    tenant_request_at: Option<Instant>,
+}
 
 impl CopyBudget {
     pub fn open_account(&self) -> CopyAccount {
@@ -37,7 +44,7 @@ impl CopyBudget {
 
     /// A ping has passed the queues of the link to `address`. `min_round_trip` is its connection's shortest.
     pub fn record_ping(&self, address: SocketAddr, round_trip: Duration, min_round_trip: Duration) {
-        if let Some(window) = self.0.lock().get_mut(&Resource::Link(address)) {
+        if let Some(window) = self.0.lock().windows.get_mut(&Resource::Link(address)) {
             window.record_ping(round_trip, min_round_trip);
         }
     }
@@ -48,7 +55,7 @@ impl CopyBudget {
         now: Instant,
         loads: impl IntoIterator<Item = (Resource, ResourceLoad)>,
     ) {
-        let windows = &mut *self.0.lock();
+        let windows = &mut self.0.lock().windows;
         for (resource, load) in loads {
             if let Some(window) = windows.get_mut(&resource) {
                 window.reported_load = Some((now, load));
@@ -58,12 +65,14 @@ impl CopyBudget {
 
     /// A tenant of this node is active. All of its links pass through one network interface.
     pub fn record_tenant_request(&self, now: Instant) {
-        self.0.lock().values_mut().for_each(|window| window.record_tenant_request(now));
+        let state = &mut *self.0.lock();
+        state.tenant_request_at = Some(now);
+        state.windows.values_mut().for_each(|window| window.record_tenant_request(now));
     }
 
     /// This node's tenants have moved `bytes` on each of `resources`, which raises the floors of their windows.
     pub fn record_tenant_bytes(&self, now: Instant, resources: &[Resource], bytes: u64) {
-        let windows = &mut *self.0.lock();
+        let windows = &mut self.0.lock().windows;
         for resource in resources {
             if let Some(window) = windows.get_mut(resource) {
                 window.tenant_rate.record_bytes(now, bytes);
@@ -132,7 +141,7 @@ impl CopyAccount {
 
     fn release_shares(&mut self, is_released: impl Fn(u64) -> bool) {
         for (resource, _) in self.inflight_bytes.extract_if(.., |_, bytes| is_released(*bytes)) {
-            let windows = &mut *self.budget.0.lock();
+            let windows = &mut self.budget.0.lock().windows;
             let window = windows.get_mut(&resource).expect("the window counts this account");
             window.account_count -= 1;
             if window.account_count == 0 {
@@ -147,9 +156,13 @@ impl CopyAccount {
         resources: &[Resource],
         mut update: impl FnMut(&mut Window, &mut u64),
     ) {
-        let windows = &mut *self.budget.0.lock();
+        let State { windows, tenant_request_at } = &mut *self.budget.0.lock();
         for &resource in resources {
-            let window = windows.entry(resource).or_insert_with(|| Window::new(now, resource));
+            let window = windows.entry(resource).or_insert_with(|| {
+                let mut window = Window::new(now, resource);
+                tenant_request_at.inspect(|request_at| window.record_tenant_request(*request_at));
+                window
+            });
             let inflight_bytes = self.inflight_bytes.entry(resource).or_insert_with(|| {
                 window.account_count += 1;
                 0

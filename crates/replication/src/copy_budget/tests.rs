@@ -247,5 +247,5 @@ fn accounts_share_a_window_until_they_are_idle_or_dropped() {
     drop(second);
     assert_eq!(first.request_share(now, &LINK).free_bytes, window_bytes);
     first.release_idle_shares();
-    assert!(budget.0.lock().is_empty());
+    assert!(budget.0.lock().windows.is_empty());
 }

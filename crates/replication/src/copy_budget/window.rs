@@ -11,7 +11,6 @@ use pipevol_protocol::ResourceLoad;
 use super::Resource;
 use super::jitter::Jitter;
 use super::load_meter::{MeanRate, TENANT_ACTIVITY_PERIOD};
-use crate::timing::ACTIVE_CHECK_INTERVAL;
 
 const MIN_WINDOW_BYTES: f64 = 32_768.0;
 /// Fills 25 Gbit/s at a round trip of 2.5 ms.
@@ -150,8 +149,7 @@ impl Window {
             jitter: Jitter::default(),
             peak_rate: 0.0,
             tenant_rate: MeanRate::default(),
-            // Each active shard reports within that time.
-            idle_since: now + 2 * ACTIVE_CHECK_INTERVAL,
+            idle_since: now,
             copy_rate: MeanRate::default(),
             reported_load: None,
         }

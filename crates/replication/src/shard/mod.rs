@@ -287,7 +287,11 @@ impl ShardController {
         let result = match frame.message {
             Response::Refused(refusal) => Err(Failure::Refused(refusal)),
             _ if frame.epoch != self.replicas.outbox.fence.epoch => Err(Failure::InvalidResponse),
-            Response::Opened(opened) if !is_open => self.handle_opened(now, index, *opened),
+            Response::Opened(opened) if !is_open => {
+                // A restore's first writes would otherwise count as a tenant's.
+                self.handle_opened(now, index, *opened)
+                    .inspect(|()| self.background_clients.announce_views(&mut self.replicas))
+            }
             Response::Load(LoadReport { link, disk, has_disk_backlog }) if is_open => {
                 self.replicas.peers[index].has_disk_backlog = has_disk_backlog;
                 let resources = self.replicas.peers[index].list_resources();
