@@ -4,7 +4,7 @@
 
 use bytes::Bytes;
 use object_store::path::Path;
-use pipevol_protocol::Checksum;
+use pipevol_protocol::{BLOCK_SIZE, Checksum};
 use ring::aead::{AES_256_GCM, Aad, LessSafeKey, MAX_TAG_LEN, Nonce, UnboundKey};
 use ring::hkdf::{HKDF_SHA256, Prk, Salt};
 use zerocopy::little_endian::{U16, U32};
@@ -18,6 +18,12 @@ const FORMAT_VERSION: u16 = 1;
 const NO_CIPHER: u16 = 0;
 const AES_GCM_CIPHER: u16 = 1;
 const COMPRESSION_LEVEL: i32 = 1;
+/// It hardly searches for matches, and so copies random data several times as fast.
+const COPYING_LEVEL: i32 = -(1 << 16);
+/// One block in this many shows whether a payload compresses. A prime meets every offset of a larger page.
+const SAMPLE_STRIDE: usize = 31;
+/// A shorter payload has too few blocks for a sample.
+const MIN_SAMPLED_BYTES: usize = 1 << 20;
 const TRAILER_BYTES: usize = MAX_TAG_LEN;
 
 /// Bounds the memory that a damaged or foreign object can take.
@@ -80,7 +86,7 @@ pub fn seal_object(
     object.extend_from_slice(header.as_bytes());
     let mut output = std::io::Cursor::new(&mut *object);
     output.set_position(HEADER_BYTES as u64);
-    zstd::bulk::Compressor::new(COMPRESSION_LEVEL)
+    zstd::bulk::Compressor::new(select_compression_level(payload))
         .and_then(|mut compressor| compressor.compress_to_buffer(payload, &mut output))
         .expect("the buffer has the capacity for any input");
     match encryption {
@@ -98,12 +104,22 @@ pub fn seal_object(
     Bytes::from_owner(object)
 }
 
+/// A tenant's encrypted or compressed data would take a third of a backup's CPU time, and not shrink.
+fn select_compression_level(payload: &[u8]) -> i32 {
+    if payload.len() < MIN_SAMPLED_BYTES {
+        return COMPRESSION_LEVEL;
+    }
+    let sample = Vec::from_iter(payload.chunks(BLOCK_SIZE).step_by(SAMPLE_STRIDE)).concat();
+    let compressed = zstd::bulk::compress(&sample, COMPRESSION_LEVEL).expect("any input is valid");
+    if compressed.len() < sample.len() { COMPRESSION_LEVEL } else { COPYING_LEVEL }
+}
+
 /// Returns the payload.
 pub fn open_object(
     buffers: &BufferPool,
     encryption: Option<&EncryptionKey>,
     key: &Path,
-    mut object: Vec<u8>,
+    mut object: Buffer,
 ) -> Result<Buffer> {
     let header = parse_header(key, &object)?;
     let report_damage = |reason| BackupError::for_damage(key, reason);
@@ -173,4 +189,31 @@ fn compute_checksums(header_and_body: &[u8], key: &Path) -> [u8; TRAILER_BYTES] 
     let [first, second] =
         [header_and_body, key.as_ref().as_bytes()].map(|bytes| Checksum::compute(bytes).0);
     (u128::from(second) << 64 | u128::from(first)).to_le_bytes()
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{RngCore, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn pack_is_compressed_unless_its_sample_is_random() {
+        let (buffers, key) = (BufferPool::default(), Path::from("pack"));
+        // One block of each period is half zeros. A period of 32 would evade a stride of 32.
+        for (period, max_percent) in [(1, 51), (32, 99), (usize::MAX, 101)] {
+            let mut payload = vec![0; 8 << 20];
+            StdRng::seed_from_u64(0).fill_bytes(&mut payload);
+            let blocks = payload.chunks_mut(BLOCK_SIZE).skip(1).step_by(period);
+            blocks.for_each(|block| block[..BLOCK_SIZE / 2].fill(0));
+            let level = select_compression_level(&payload);
+            assert_eq!(level == COPYING_LEVEL, period == usize::MAX, "period {period}");
+            let sealed = seal_object(&buffers, None, &key, &payload);
+            assert!(100 * sealed.len() < max_percent * payload.len(), "period {period}");
+            let mut object = buffers.acquire_buffer(sealed.len());
+            object.extend_from_slice(&sealed);
+            assert!(*open_object(&buffers, None, &key, object).unwrap() == payload);
+        }
+    }
 }

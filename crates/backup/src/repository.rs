@@ -4,9 +4,9 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
-use futures_util::{StreamExt, TryStreamExt};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
-use object_store::{ListResult, ObjectStore, ObjectStoreExt, PutMode};
+use object_store::{GetResultPayload, ListResult, ObjectStore, ObjectStoreExt, PutMode};
 use pipevol_api::{Secret, TargetSpec};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -159,11 +159,23 @@ impl Repository {
     pub(crate) async fn read_object(&self, key: &Path) -> Result<Buffer> {
         let convert_error = |error| self.convert_read_error(key, error);
         let response = self.store.get(key).await.map_err(convert_error)?;
-        if response.meta.size > MAX_OBJECT_BYTES {
-            return Err(BackupError::for_damage(key, "it is larger than any that pipevol writes"));
+        let check_length = |length_bytes| {
+            let reason = "it is larger than any that pipevol writes";
+            (length_bytes <= MAX_OBJECT_BYTES)
+                .then_some(length_bytes as usize)
+                .ok_or_else(|| BackupError::for_damage(key, reason))
+        };
+        let mut object = self.buffers.acquire_buffer(check_length(response.meta.size)?);
+        let mut chunks = match response.payload {
+            GetResultPayload::Stream(chunks) => chunks,
+            // The stream of a file would read 8 KiB at a time.
+            GetResultPayload::File(..) => stream::once(response.bytes()).boxed(),
+        };
+        while let Some(chunk) = chunks.try_next().await.map_err(convert_error)? {
+            check_length((object.len() + chunk.len()) as u64)?;
+            object.extend_from_slice(&chunk);
         }
-        let object = response.bytes().await.map_err(convert_error)?;
-        envelope::open_object(&self.buffers, self.encryption.as_deref(), key, object.into())
+        envelope::open_object(&self.buffers, self.encryption.as_deref(), key, object)
     }
 
     pub(crate) async fn write_json(&self, key: &Path, value: &impl Serialize) -> Result<u64> {

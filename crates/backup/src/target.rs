@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use object_store::aws::AmazonS3Builder;
+use object_store::aws::{AmazonS3Builder, Checksum};
 use object_store::client::{HttpClient, HttpConnector};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
@@ -118,6 +118,9 @@ fn configure_bucket(spec: &TargetSpec) -> Result<AmazonS3Builder> {
         .with_access_key_id(keys.access_key_id.expose())
         .with_secret_access_key(keys.secret_access_key.expose())
         .with_retry(retry)
+        // The signature covers this checksum. SHA-256 of the payload would take a quarter of a backup's CPU time.
+        .with_checksum_algorithm(Checksum::CRC64NVME)
+        .with_unsigned_payload(true)
         .with_disable_bulk_delete(true);
     if let Some(token) = &keys.session_token {
         builder = builder.with_token(token.expose());
