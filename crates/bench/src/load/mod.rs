@@ -211,6 +211,10 @@ fn observe_phase(
 fn read_sample(uri: &str, request_bytes: u64, verifier: &Verifier) -> Result<usize, LoadError> {
     let sample_count = (READ_BACK_BYTES / request_bytes).min(MAX_READ_BACK_COUNT);
     let offsets = verifier.sample_written_offsets(sample_count as usize);
+    // A server may count the closed connections toward its limit for a moment.
+    if offsets.is_empty() {
+        return Ok(0);
+    }
     let submit = |transport: &mut dyn Transport<()>, offset: &u64| {
         transport
             .submit_command(Command::new(CommandKind::Read, *offset, request_bytes as u32), ());
