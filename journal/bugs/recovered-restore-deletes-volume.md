@@ -11,7 +11,9 @@ description in the stores, but it keeps the name in the metadata, since no volum
 **Fix.** Ownership is a field of the volume's record, `is_restoring`, which the end of the restore and every recovery clear. Failing the job when a
 sweep sees recovery mode would not do, because a recovery can end by itself between two sweeps.
 
-**What remains.** The volume returns as `restoring-JOB`. Adopting the newer name would need the rules for [rival names](../recovered-names.md) to handle a rename.
+**The name.** At first the volume returned as `restoring-JOB`. A recovery prefers the name in the metadata, because it may itself have renamed that volume. A record with `is_restoring` is now the exception: the newest
+description names the volume, which then competes for that name by the rules for [rival names](../recovered-names.md). The end of a restore sets a new creation order, so it beats a deleted predecessor and loses to a successor.
+A renaming clears `is_restoring`, so that it lasts. The job counts as completed if its volume has the requested name.
 
 **Test.** `old_metadata_neither_repeats_a_finished_restore_nor_deletes_its_volume` loses the volume if the cleanup goes by the name. Its stores hold the
-newer description, so no test yet covers a recovery from an older one, in which only the recovery clears the field.
+newer description, so no test yet covers a recovery from an older one, in which only the recovery clears the field. `recovered_restore_leaves_its_name_to_a_later_volume` covers a rival.

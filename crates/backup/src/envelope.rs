@@ -201,8 +201,8 @@ mod tests {
     #[test]
     fn pack_is_compressed_unless_its_sample_is_random() {
         let (buffers, key) = (BufferPool::default(), Path::from("pack"));
-        // One block of each period is half zeros. A period of 32 would evade a stride of 32.
-        for (period, max_percent) in [(1, 51), (32, 99), (usize::MAX, 101)] {
+        // One block of each period is half zeros. A period of 4 would evade a stride of 32.
+        for (period, max_percent) in [(1, 51), (4, 90), (usize::MAX, 101)] {
             let mut payload = vec![0; 8 << 20];
             StdRng::seed_from_u64(0).fill_bytes(&mut payload);
             let blocks = payload.chunks_mut(BLOCK_SIZE).skip(1).step_by(period);

@@ -321,7 +321,7 @@ fn recovered_restore_leaves_its_name_to_a_later_volume() {
         restore_beside_metadata_backup(&cluster, &format!("restore {id} copy --replicas 1"));
     let node = block_on(cluster.client.get_volume("copy")).unwrap().replicas[0].node.clone();
     // No store has a marker of the deletion.
-    cluster.kill_node(&node);
+    cluster.kill_node(&node).unwrap();
     cluster.run_command("volume delete copy --yes");
     cluster.run_command(&format!("node cordon {node}"));
     cluster.run_command("volume create copy --size 16M --replicas 1");
