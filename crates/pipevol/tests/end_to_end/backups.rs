@@ -320,7 +320,8 @@ fn recovered_restore_leaves_its_name_to_a_later_volume() {
     let job_id =
         restore_beside_metadata_backup(&cluster, &format!("restore {id} copy --replicas 1"));
     let node = block_on(cluster.client.get_volume("copy")).unwrap().replicas[0].node.clone();
-    // No store has a marker of the deletion.
+    // The replica stores the new name before this snapshot, and gets no marker of the deletion.
+    cluster.run_command("snapshot create copy@s");
     cluster.kill_node(&node).unwrap();
     cluster.run_command("volume delete copy --yes");
     cluster.run_command(&format!("node cordon {node}"));
