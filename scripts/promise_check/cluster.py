@@ -202,6 +202,27 @@ class FaultCluster(TemporaryCluster):
     def resume_nodes(self, *names):
         self.signal_nodes(signal.SIGCONT, *names)
 
+    @contextlib.contextmanager
+    def confine_to_core(self, names, core):
+        """Moves every thread of the nodes to one core, which two busy processes also use."""
+
+        def set_affinity(cores):
+            for pid in filter(None, map(self.get_pid, names)):
+                with contextlib.suppress(OSError):
+                    for path in Path(f"/proc/{pid}/task").iterdir():
+                        with contextlib.suppress(ProcessLookupError):
+                            os.sched_setaffinity(int(path.name), cores)
+
+        report_progress(f"confine {' '.join(names)} to core {core}")
+        with contextlib.ExitStack() as stack:
+            for _ in range(2):
+                # With its own session, each gets the share of a whole daemon.
+                command = BackgroundCommand(["sh", "-c", "while :; do :; done"], start_new_session=True)
+                os.sched_setaffinity(stack.enter_context(command).process.pid, {core})
+            set_affinity({core})
+            stack.callback(set_affinity, os.sched_getaffinity(0))
+            yield
+
     def halt_hosts(self, *names, keeps_local_clients=False):
         """Kills the nodes and clears what a reboot clears: witnesses, staging rings and boot ids.
 

@@ -1,6 +1,7 @@
 """Links that have several connections, or whose work runs in subtasks."""
 
 import contextlib
+import os
 import time
 
 from harness import BackgroundCommand, HarnessError
@@ -147,3 +148,24 @@ def pair_writes_of_light_volumes(context: Context) -> None:
             for bench in benches:
                 wait_for_bench(bench)
         volume.wait_until_healthy()
+
+
+@register_episode(Promise.NO_ERROR, Promise.ONE_REPLY, Promise.RECOVERY, weight=2)
+def withhold_cpu_time(context: Context) -> None:
+    """Leaves a saturated volume's polling loops part of one core, and then fails a replica."""
+    cluster, generator = context.start_cluster(channel_count=0), context.generator
+    volume = create_shared_volume(context)
+    core = generator.choice(sorted(os.sched_getaffinity(0)))
+    nodes = generator.choice((cluster.replicas[:1], cluster.replicas[:2], ["controller-1"], cluster.nodes))
+    with volume.start_workload(queue_depth=64), contextlib.ExitStack() as stack:
+        # A replica node reports a shortage once its timers have been late for 10 s.
+        for index in range(3):
+            with start_saturating_bench(context, volume) as bench:
+                time.sleep(1.5)
+                if index == 0:
+                    stack.enter_context(cluster.confine_to_core(nodes, core))
+                elif index == 2:
+                    faults = cluster.kill_nodes, cluster.pause_nodes, cluster.halt_hosts
+                    generator.choice(faults)(generator.choice(cluster.replicas))
+                wait_for_bench(bench)
+        volume.wait_for_requests(300)
