@@ -8,6 +8,7 @@ from harness import BackgroundCommand, HarnessError
 
 from ..episode import Context, register_episode
 from ..history import Outcome
+from ..mechanisms import count_logged_mechanisms
 from ..promises import Promise, Violation
 from ..sectors import SECTORS_PER_MIB
 from ..volume import RecordedVolume
@@ -97,6 +98,7 @@ def fail_nodes_at_saturation(context: Context) -> None:
             cluster.halt_hosts(*(node for node in cluster.replicas if node != survivor))
             cluster.start_nodes()
         volume.read_image(Promise.STAGED_WRITES)
+    context.count_mechanism("channel of a saturated shard", count_logged_mechanisms(cluster)["channel"])
 
 
 @register_episode(Promise.NO_ERROR, Promise.IDENTICAL, weight=2)
