@@ -59,12 +59,12 @@ In the third, a creation took 47 ms, and at most 63, once the base had spread.
   of 10 to 13 KiB, with a quarter of a core. The controller's and a source's busiest loops waited for a core three times as long as they ran. That size fits a disk's window at its floor, divided among up to 32 checking shards.
   [Copies under jitter](copies-under-jitter.md) met such reads too.
 
-  `experiments/minimum-scan-size.patch`, on 31df3646, gives each scan a minimum size. Both variants ran once, side by side, with `--size 192M`, while the load average fell from 165 to 90:
+  A patch on 31df3646 gave each scan a minimum size. Both variants ran once, side by side, with `--size 192M`, while the load average fell from 165 to 90:
 
   | `MIN_SCAN_BLOCK_COUNT` | First 50 clones spread | The replicas' CPU for that | Drain | The replicas' CPU for that |
   |---|---|---|---|---|
   | 0, as in the product | 35 s | 95 s | 3 s | 32 s |
   | 64 | 28 s | 63 s | 3 s | 24 s |
 
-  Neither collapsed, so this shows a saving of CPU time, and does not confirm the cause. The minimum is not in the product: 32 such scans would queue 8 MiB ahead of a tenant's read, and that cost was not measured.
+  Neither collapsed, so this shows a saving of CPU time, and does not confirm the cause. That minimum alone would let 32 scans queue 8 MiB ahead of a tenant's read, so the product [pauses between them](direct-copies.md#larger-scans-with-pauses).
   The first variant's final reads did not finish, because the script fails if a reader completes no request within its 100 ms.

@@ -82,7 +82,7 @@ pub trait Message: Serialize + DeserializeOwned + Versioned + Send + 'static {
     fn finish_decoding(&mut self) {}
 }
 
-fn get_run_data(run: &mut BlockRun) -> Option<&mut BlockData> {
+pub(crate) fn get_run_data(run: &mut BlockRun) -> Option<&mut BlockData> {
     if let BlockRun::Data(data) = run { Some(data) } else { None }
 }
 

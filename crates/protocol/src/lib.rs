@@ -7,6 +7,7 @@ mod copies;
 mod difference;
 mod encryption;
 mod feature_level;
+mod fetch;
 mod forwarding;
 #[cfg(test)]
 mod fuzz;
@@ -29,6 +30,7 @@ pub use copies::*;
 pub use difference::*;
 pub use encryption::*;
 pub use feature_level::*;
+pub use fetch::*;
 pub use forwarding::*;
 pub use ids::*;
 pub use lineage::*;

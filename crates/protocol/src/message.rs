@@ -8,8 +8,9 @@ use smallvec::SmallVec;
 
 use crate::{
     BlockData, BlockIndex, BlockRange, Catalog, CatalogChange, Checksum, DifferenceList, DiskId,
-    EncodedRecordCopy, Epoch, Fence, Generation, Lineage, OwnerId, Position, ProtocolVersion,
-    RecordStamp, Round, Sequence, ShardKey, SnapshotId, Tag, View, VolumeId,
+    EncodedRecordCopy, Epoch, Fence, FetchRequest, FetchedRun, Generation, Lineage, OwnerId,
+    Position, ProtocolVersion, RecordStamp, Round, Sequence, ShardKey, SnapshotId, Tag, View,
+    VolumeId,
 };
 
 /// The most data blocks in one write mutation or one read.
@@ -43,6 +44,16 @@ pub enum Request {
     /// The reads of these views, and the mutations if the head is among them, count as copies in a
     /// [`LoadReport`]. Since protocol 6.
     SetBackgroundViews(Vec<View>),
+    /// Only the replica nodes with these names may send `OpenReader`, until this link closes. Since protocol 6.
+    SetCopyReaders(Vec<String>),
+    /// The first request of a copy link, which another replica dials. Not answered. Since protocol 6.
+    OpenReader {
+        disk: DiskId,
+        key: ShardKey,
+    },
+    /// Reads versions from another replica, and keeps them in memory for a [`BlockRun::Fetched`]. Answered by
+    /// [`StoreReply::Fetched`] within a bounded time. Since protocol 6.
+    Fetch(Box<FetchRequest>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -333,6 +344,8 @@ pub enum StoreReply {
     NoSpace,
     /// Absent if one of the two snapshots does not exist.
     Differences(Option<DifferenceList>),
+    /// For each key, the checksum of the bytes that have arrived, if any. Absent if the source has not answered.
+    Fetched(Option<Vec<Option<Checksum>>>),
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -455,6 +468,9 @@ pub enum BlockRun {
     Absent(u32),
     /// One block, only in a repair. It reads as `Lost`. See [`Content::LostData`].
     LostData(Checksum),
+    /// Only in a repair, whose runs of this kind must come from one fetch. The replica replaces it with `Data`
+    /// before its store gets the repair. Since protocol 6.
+    Fetched(FetchedRun),
 }
 
 impl BlockRun {
@@ -463,6 +479,7 @@ impl BlockRun {
             Self::Data(data) => data.block_count(),
             Self::Zero(count) | Self::Lost(count) | Self::Absent(count) => u64::from(*count),
             Self::LostData(_) => 1,
+            Self::Fetched(run) => run.checksums.len() as u64,
         }
     }
 }

@@ -104,7 +104,10 @@ impl Versioned for Request {
             Self::Flush { .. }
             | Self::JoinChannel(_)
             | Self::LeaveChannel
-            | Self::SetBackgroundViews(_) => ProtocolVersion::V6,
+            | Self::SetBackgroundViews(_)
+            | Self::SetCopyReaders(_)
+            | Self::OpenReader { .. }
+            | Self::Fetch(_) => ProtocolVersion::V6,
             Self::Open(_) | Self::Ping | Self::Confirm | Self::AllowPolling => ProtocolVersion::V5,
         }
     }
@@ -152,6 +155,7 @@ impl Versioned for BlockRun {
             Self::Data(_) | Self::Zero(_) | Self::Lost(_) | Self::Absent(_) | Self::LostData(_) => {
                 ProtocolVersion::V5
             }
+            Self::Fetched(_) => ProtocolVersion::V6,
         }
     }
 }
@@ -183,7 +187,7 @@ impl Versioned for StoreReply {
             | Self::Entries { .. }
             | Self::Usage(_)
             | Self::NoSpace => ProtocolVersion::V5,
-            Self::Differences(_) => ProtocolVersion::V6,
+            Self::Differences(_) | Self::Fetched(_) => ProtocolVersion::V6,
         }
     }
 }

@@ -163,6 +163,7 @@ pub(crate) enum Command {
     /// Answered by `Opened`, or at any later time by `Failed`.
     Open {
         disk: DiskId,
+        node: String,
         address: SocketAddr,
         attempt: AttemptId,
         discards_damaged: bool,
@@ -170,6 +171,7 @@ pub(crate) enum Command {
     },
     SetAddress {
         disk: DiskId,
+        node: String,
         address: SocketAddr,
     },
     /// Only for a replica that is neither in the healthy set nor proposed for it.

@@ -24,6 +24,8 @@ pub(crate) const BLOCKED_WRITE_TIMEOUT: Duration = Duration::from_secs(1);
 pub(crate) const BLOCKED_CHANGE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Precedes [`DEAD_TIMEOUT`] for a clone, whose cost grows with the store.
 pub(crate) const CLONE_TIMEOUT: Duration = Duration::from_secs(120);
+/// A replica closes its link to the source of a copy if none of its reads is answered for this long.
+pub(crate) const FETCH_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a disconnected member may take to return, if no request waits for it.
 pub(crate) const IDLE_EVICTION_DELAY: Duration = Duration::from_secs(1);
 /// How long a replica that is about to stop serves while its eviction is committed.

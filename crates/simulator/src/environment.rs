@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
-use pipevol_protocol::{Frame, Message as _, Request, StoreRequest};
+use pipevol_protocol::{BlockData, Frame, Message as _, Request, StoreRequest};
 use rand::Rng;
 
 use crate::clock::{Clock, START_INSTANT};
@@ -39,7 +39,7 @@ pub struct NetworkFaults {
     pub store_request_delay: Duration,
     /// Each link to the node carries one mutation in this time, and later requests queue behind them.
     pub mutation_interval: Duration,
-    /// The node receives one data block in this time. All requests to it wait in one queue.
+    /// The node receives one data block in this time. All requests and copies to it wait in one queue.
     pub block_interval: Duration,
     /// No record copy reaches the node. Under release 0.5.0, a write could be acknowledged before one did.
     pub drops_record_copies: bool,
@@ -202,15 +202,19 @@ impl Environment {
     pub fn send_delayed_message(&mut self, route: Route, message: Message, delay: Duration) {
         let mut message = self.old_nodes.transmit_message(route, message);
         let mut due_time = self.now + delay;
-        if let (Message::Request(frame), Some(host)) =
-            (&mut message, self.hosts.get_mut(&route.to.node))
+        if matches!(message, Message::Request(_) | Message::CopyReply(_))
+            && let Some(host) = self.hosts.get_mut(&route.to.node)
             && let interval = host.network_faults.block_interval
             && !interval.is_zero()
         {
             host.link_idle_at = host.link_idle_at.max(self.now);
-            frame
-                .message
-                .visit_data(|data| host.link_idle_at += interval * data.block_count() as u32);
+            let add_data =
+                |data: &mut BlockData| host.link_idle_at += interval * data.block_count() as u32;
+            match &mut message {
+                Message::Request(frame) => frame.message.visit_data(add_data),
+                Message::CopyReply(reply) => reply.visit_data(add_data),
+                _ => {}
+            }
             due_time = host.link_idle_at + delay;
         }
         if let Message::Request(Frame { message: Request::Store(_), .. }) = &message {

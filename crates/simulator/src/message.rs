@@ -6,8 +6,8 @@ use std::time::Instant;
 use pipevol_api::{Assignments, Heartbeat, NodeIdentity, NodeRole, Registration};
 use pipevol_checker::OperationId;
 use pipevol_protocol::{
-    CommitOutcome, CommitRequest, ExportId, ForwardRequest, ForwardResponse, Frame, Operation,
-    OwnerId, Request, Response, ShardIndex, VerifiedRequest, VolumeId,
+    CommitOutcome, CommitRequest, CopyRead, CopyReply, ExportId, ForwardRequest, ForwardResponse,
+    Frame, Operation, OwnerId, Request, Response, ShardIndex, VerifiedRequest, VolumeId,
 };
 use pipevol_replication::{ClientId, ShardCommand, ShardReply, ShardReport, ShardRequest};
 use pipevol_store::disk::{DiskRequestId, DiskResult};
@@ -111,6 +111,8 @@ impl Route {
 pub(crate) enum Message {
     Request(Frame<Request>),
     Response(Frame<Response>),
+    CopyRead(CopyRead),
+    CopyReply(CopyReply),
     ConnectionClosed,
     DiskCompletion(DiskRequestId, DiskResult),
 

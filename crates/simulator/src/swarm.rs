@@ -107,6 +107,7 @@ fn generate_cluster(random: &mut Random, replica_count: usize) -> ClusterConfig 
         has_staging_rings,
         added_staging_chunk_count: 0,
         resizes_staging_rings: seed.is_multiple_of(2),
+        copy_fault_probability: [0.0, 0.0, 0.0, 0.02, 0.2][seed as usize % 5],
         controller_node_count: random.random_range(2..=3),
         replica_node_count: replica_count + random.choose_value(&[0, 0, 1, 2]),
         network_latency: Duration::from_micros(random.choose_value(&[20, 100, 1000])),

@@ -405,6 +405,7 @@ fn write_run(context: &Context, run: BlockRun) -> Locations {
         BlockRun::Zero(_) => Slot::ZERO,
         BlockRun::Lost(_) => Slot::LOST,
         BlockRun::Absent(_) => Slot::ABSENT,
+        BlockRun::Fetched(_) => unreachable!("validation refuses a fetched run"),
     };
     smallvec![Location::without_data(marker); block_count]
 }

@@ -95,6 +95,7 @@ pub fn accept_request(
                 );
                 check_extent(key.block, run.block_count(), remaining_count)?;
                 remaining_count -= run.block_count();
+                require!(!matches!(run, BlockRun::Fetched(_)), "block {} has no data", key.block);
                 if let BlockRun::Data(data) = run {
                     check_data(data)?;
                 }

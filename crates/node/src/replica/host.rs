@@ -7,9 +7,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pipevol_api::{
-    Assignments, FaultSettings, NodeAgent, ReplicaConfig, ReplicaDeletion, StallKind, TlsCredential,
+    Assignments, FaultSettings, NodeAgent, NodeIdentity, NodeRole, ReplicaConfig, ReplicaDeletion,
+    StallKind, TlsCredential,
 };
-use pipevol_io::{AcceptedLink, DiskFaults, EventLoopPool, Link, Mailbox, Stall, lock_mutex};
+use pipevol_io::{
+    AcceptedLink, DiskFaults, EventLoopPool, Link, LinkConnector, Mailbox, Stall, lock_mutex,
+};
 use pipevol_protocol::{
     DiskId, Frame, Refusal, Request, Response, ShardKey, StageScope, StoreSummary,
 };
@@ -21,11 +24,12 @@ use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::task::JoinSet;
 
 use super::ReplicaError;
+use super::copy_connections::SourceDialer;
 use super::cpu_shortage::CpuMonitor;
 use super::deletions::{RunningDeletions, is_volume_live};
 use super::disk_opener::OpenedDisk;
 use super::disk_set::{DiskChange, DiskSet};
-use super::link_authorization::authorize_link;
+use super::link_authorization::{authorize_link, identify_peer};
 use super::mount_instance::find_mount_instance;
 use super::shard_task::{JoiningChannel, ShardMessage, ShardTask, SummarySender};
 use crate::descriptor_limit::create_channel_permits;
@@ -44,6 +48,7 @@ pub(super) struct ReplicaHost {
     channel_permits: Arc<Semaphore>,
     agent: NodeAgent,
     credential: TlsCredential,
+    source_dialer: SourceDialer,
     assignments: Arc<Assignments>,
     running_deletions: RunningDeletions,
     inventory: StoreInventory,
@@ -76,6 +81,11 @@ impl ReplicaHost {
             cpu_monitor: CpuMonitor::default(),
             channel_permits: create_channel_permits(),
             assignments: agent.get_assignments(),
+            source_dialer: SourceDialer {
+                connector: LinkConnector::new(config.cluster.encrypt_loopback),
+                credential: credential.clone(),
+                agent: agent.clone(),
+            },
             agent,
             credential,
             running_deletions: RunningDeletions::default(),
@@ -116,7 +126,11 @@ impl ReplicaHost {
     }
 
     pub fn route_link(&mut self, link: AcceptedLink) {
-        let authorized = authorize_link(&link, &self.credential, &self.assignments);
+        let Some(peer) = identify_peer(&link) else { return };
+        if peer.role == NodeRole::Replica {
+            return self.route_reader(link, peer);
+        }
+        let authorized = authorize_link(&link, &peer, &self.credential, &self.assignments);
         let AcceptedLink { stream, first_frame: frame, .. } = link;
         let build_refusal = |refusal| Frame::new(frame.epoch, Response::Refused(refusal));
         let (disk, key) = match authorized {
@@ -144,6 +158,16 @@ impl ReplicaHost {
             }
         } else {
             self.send_to_shard(disk, key, ShardMessage::AddLink(stream, Box::new(frame)));
+        }
+    }
+
+    /// A reader starts no task. The shard accepts it only if its controller has named that node.
+    fn route_reader(&self, link: AcceptedLink, peer: NodeIdentity) {
+        if let Request::OpenReader { disk, key } = link.first_frame.message
+            && !self.assignments.permissions.is_revoked(&peer)
+            && let Some(handle) = self.shards.get(&(disk, key))
+        {
+            handle.mailbox.send(ShardMessage::AddReader(link.stream, peer.name));
         }
     }
 
@@ -183,7 +207,8 @@ impl ReplicaHost {
         };
         let (activity, guard) = oneshot::channel();
         let mailbox = self.event_loops.spawn_task(key.volume, |context, _| {
-            ShardTask::new(context, config, monitor, witness, self.summary_sender.clone(), guard)
+            let (summaries, dialer) = (self.summary_sender.clone(), self.source_dialer.clone());
+            ShardTask::new(context, config, monitor, witness, summaries, dialer, guard)
         })?;
         self.shards.insert((disk, key), ShardHandle { mailbox, activity });
         Ok(&self.shards[&(disk, key)])

@@ -3,6 +3,7 @@
 //! Tokio accepts links and follows the manager's assignments. Each link then moves to the event
 //! loop of its store's [`shard_task::ShardTask`], which is the whole data path.
 
+mod copy_connections;
 mod cpu_shortage;
 mod data_directory;
 mod deletions;
@@ -30,7 +31,7 @@ use std::time::Duration;
 
 use pipevol_api::{
     ApiError, EventKind, NodeAgent, NodeEvent, NodeReport, NodeRole, Registration, ReplicaConfig,
-    ShutdownTrigger, TlsCredential, allow_role,
+    ShutdownTrigger, Subject, TlsCredential, allow_role,
 };
 use pipevol_io::LinkListener;
 use pipevol_supervision::StoreInventory;
@@ -78,7 +79,9 @@ pub async fn run_replica(
     let disks = opener.open_listed_disks()?;
     let address = config.node.listen;
     let credential = TlsCredential::load(&config.cluster.credential_file)?;
-    let tls = credential.build_server_config(allow_role(NodeRole::Controller));
+    let tls = credential.build_server_config(|subject: &Subject| {
+        allow_role(NodeRole::Controller)(subject) || allow_role(NodeRole::Replica)(subject)
+    });
     let mut listener = LinkListener::bind(address, tls, config.cluster.encrypt_loopback)
         .map_err(|cause| ReplicaError::Listen { address, cause })?;
     let inventory = StoreInventory::new(

@@ -19,6 +19,7 @@ use pipevol_replication::{
 };
 use tokio::sync::mpsc;
 
+use super::copy_connections::{CopyConnections, SourceDialer};
 use super::disk_monitor::DiskMonitor;
 use super::witness_directory::SharedWitness;
 use crate::link_connections::{ChannelPermit, LinkConnections, LinkFailure};
@@ -43,6 +44,8 @@ pub(super) enum ShardMessage {
     /// A new link with its `Open` frame.
     AddLink(LinkStream, Box<Frame<Request>>),
     AddChannel(Box<JoiningChannel>),
+    /// A copy link from the replica node of this name.
+    AddReader(LinkStream, String),
     /// Read the disk's free space and injected faults again.
     Refresh,
     Inspect,
@@ -64,6 +67,7 @@ pub(super) struct ShardTask {
     shard: ReplicaShard,
     links: BTreeMap<LinkId, LinkEntry>,
     last_link_id: LinkId,
+    copy_connections: CopyConnections,
     witness: SharedWitness,
     disk_queue: DiskQueue,
     offload_policy: OffloadPolicy,
@@ -129,6 +133,7 @@ impl ShardTask {
         monitor: Arc<DiskMonitor>,
         witness: SharedWitness,
         summaries: SummarySender,
+        dialer: SourceDialer,
         guard: impl Send + Sync + 'static,
     ) -> io::Result<Self> {
         let staging_hook = (config.staging_ring.clone()).map(|ring| {
@@ -139,6 +144,7 @@ impl ShardTask {
             disk_queue: DiskQueue::new(context, monitor.directory.disk.clone(), config.key, guard)?,
             offload_policy: OffloadPolicy::new(Instant::now()),
             key: config.key,
+            copy_connections: CopyConnections::new(context, dialer, config.key),
             shard: ReplicaShard::new(config),
             summaries,
             links: BTreeMap::new(),
@@ -178,7 +184,7 @@ impl ShardTask {
         let Some(is_saturated) = self.offload_policy.poll_decision(now, &self.context) else {
             return;
         };
-        let mut is_offloaded = false;
+        let mut is_offloaded = self.copy_connections.set_offloaded(is_saturated);
         for entry in self.links.values_mut().filter(|entry| entry.close_deadline.is_none()) {
             is_offloaded |= entry.link.set_offloaded(is_saturated);
         }
@@ -213,6 +219,7 @@ impl ShardTask {
                     let _ =
                         self.summaries.send((self.monitor.directory.id, self.key, summary.ok()));
                 }
+                ReplicaAction::Copy(action) => self.copy_connections.execute_action(action),
                 ReplicaAction::Send { link, frame } => self.queue_response(link, frame),
                 ReplicaAction::Close { link } => {
                     if let Some(entry) = self.links.get_mut(&link) {
@@ -258,7 +265,10 @@ impl ShardTask {
         if self.shard.is_stopped() {
             return Turn::Exit;
         }
-        if self.disk_queue.has_completions() || self.links.values().any(LinkEntry::has_input) {
+        if self.disk_queue.has_completions()
+            || self.links.values().any(LinkEntry::has_input)
+            || self.copy_connections.needs_turn()
+        {
             return Turn::Yield;
         }
         let close_deadlines = self.links.values().map(|entry| entry.close_deadline);
@@ -296,6 +306,9 @@ impl Task for ShardTask {
         match message {
             ShardMessage::AddLink(stream, frame) => self.add_link(now, stream, *frame),
             ShardMessage::AddChannel(channel) => self.add_channel(*channel),
+            ShardMessage::AddReader(stream, node) => {
+                self.copy_connections.add_reader(&mut self.shard, stream, &node)
+            }
             ShardMessage::Refresh => self.shard.handle_space_change(now),
             ShardMessage::Inspect => self.shard.inspect_store(now),
             ShardMessage::CloseLinks => {
@@ -312,6 +325,7 @@ impl Task for ShardTask {
         self.update_subtasks(Instant::now());
         self.receive_requests();
         let now = Instant::now();
+        self.copy_connections.receive_frames(now, &mut self.shard);
         if self.shard.poll_timeout().is_some_and(|deadline| deadline <= now) {
             self.shard.handle_timeout(now);
         }
@@ -327,6 +341,7 @@ impl Task for ShardTask {
             self.execute_actions(now);
         }
         self.send_responses(now);
+        self.copy_connections.send_frames();
         self.disk_queue.defer_writeback(self.find_writeback_deadline(now));
         self.disk_queue.finish_turn();
         self.schedule_next_turn(now)

@@ -1,6 +1,7 @@
 //! Tests of the replica daemon, with real sockets and files.
 
 mod deletion_orders;
+mod direct_copies;
 mod fixture;
 mod identity_files;
 mod removed_disks;

@@ -17,8 +17,10 @@ const MIN_WINDOW_BYTES: f64 = 32_768.0;
 const MAX_WINDOW_BYTES: f64 = 8_388_608.0;
 /// An interval also lasts for two transfers, so that it shows the effect of the previous change.
 const MIN_INTERVAL: Duration = Duration::from_millis(10);
-/// The growth per interval while the queue is under half of its target.
-const MIN_GROWTH_FACTOR: f64 = 1.125;
+/// While the queue is under half of its target, a window grows by at least this part in an interval, and by as much
+/// more in each further one. A fetch takes two round trips, so its window is larger and its intervals are longer.
+const GROWTH_STEP: f64 = 0.125;
+const MAX_GROWTH_STEP_COUNT: u32 = 4;
 /// The floor, as a part of the tenants' rate. On a saturated resource, copies get a quarter.
 const TENANT_RATE_FRACTION: f64 = 1.0 / 3.0;
 /// The floor without known tenants, in bytes per second.
@@ -107,6 +109,8 @@ pub(super) struct Window {
     limit_bytes: f64,
     floor_bytes: f64,
     is_at_floor: bool,
+    /// The consecutive intervals in which it has refused a transfer without a queue.
+    growth_step_count: u32,
     phase: Phase,
     interval: Interval,
     /// The lowest probe latency. The probes are the pings of a link, and the transfers of a disk.
@@ -141,6 +145,7 @@ impl Window {
             limit_bytes: get_tuning(resource).initial_bytes,
             floor_bytes: MIN_WINDOW_BYTES,
             is_at_floor: false,
+            growth_step_count: 0,
             phase: Phase::Normal,
             interval: Interval::new(now),
             base_latency: Duration::MAX,
@@ -225,8 +230,11 @@ impl Window {
         let target_delay =
             (self.base_latency / 2 + self.ambient_delay / 4).max(self.get_min_target_delay(now));
         let mut factor = (latency.saturating_sub(delay) + target_delay).div_duration_f64(latency);
-        if delay < target_delay / 2 {
-            factor = factor.max(MIN_GROWTH_FACTOR);
+        if delay < target_delay / 2 && interval.has_refused_transfer {
+            self.growth_step_count = MAX_GROWTH_STEP_COUNT.min(self.growth_step_count + 1);
+            factor = factor.max(1.0 + GROWTH_STEP * f64::from(self.growth_step_count));
+        } else {
+            self.growth_step_count = 0;
         }
         let max_factor = if interval.has_refused_transfer { 2.0 } else { 1.0 };
         let limit_bytes = self.limit_bytes * factor.clamp(0.5, max_factor);

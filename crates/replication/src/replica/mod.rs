@@ -1,6 +1,9 @@
 //! The replica side of one shard: fencing, ordering and continuity in front of a store.
 
 mod continuity;
+mod copy_links;
+mod copy_readers;
+mod fetcher;
 mod inspector;
 mod link_monitor;
 mod load_reporter;
@@ -13,8 +16,8 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use pipevol_protocol::{
-    Epoch, Fence, Frame, JoinRequest, ProtocolVersion, Refusal, Request, Response, Sequence,
-    ShardKey, StoreError, StoreReply, StoreRequest, StoreResponse, StoreSummary, Tag,
+    CopyReply, Epoch, Fence, Frame, JoinRequest, ProtocolVersion, Refusal, Request, Response,
+    Sequence, ShardKey, StoreError, StoreReply, StoreRequest, StoreResponse, StoreSummary, Tag,
     VerifiedRequest,
 };
 use pipevol_store::disk::{DiskRequest, DiskRequestId, DiskResult};
@@ -23,6 +26,8 @@ use pipevol_store::{IndexCache, MaintenanceBudget, SpaceBudget, Store, StoreEven
 
 use self::continuity::ContinuityTracker;
 pub use self::continuity::Witness;
+use self::copy_links::CopyLinks;
+pub use self::copy_links::{CopyAction, CopyInput, CopyLinkId};
 use self::inspector::Inspector;
 use self::link_monitor::LinkMonitor;
 pub use self::load_reporter::LoadMeters;
@@ -63,6 +68,7 @@ pub enum ReplicaAction {
         link: LinkId,
     },
     Disk(DiskRequest),
+    Copy(CopyAction),
     /// Before the next action, store this outside the data directory, in memory that survives a
     /// process crash and not a reboot.
     RecordWitness(Witness),
@@ -87,6 +93,7 @@ struct Session {
 /// The recipient of a store reply. Tags are translated because each link chooses its own.
 enum Recipient {
     Controller { link: LinkId, tag: Tag },
+    Reader { link: CopyLinkId, tag: Tag },
     Open { link: LinkId },
     Stop,
 }
@@ -118,6 +125,7 @@ pub struct ReplicaShard {
     /// The epoch of the fence before that one.
     previous_epoch: Epoch,
     session: Option<Session>,
+    copy_links: CopyLinks,
     recipients: foldhash::HashMap<Tag, Recipient>,
     last_tag: Tag,
     continuity: ContinuityTracker,
@@ -147,6 +155,7 @@ impl ReplicaShard {
             accepted_fence: Fence::default(),
             previous_epoch: Epoch::default(),
             session: None,
+            copy_links: CopyLinks::default(),
             recipients: Default::default(),
             last_tag: Tag(0),
             lifecycle: Lifecycle::Running,
@@ -212,7 +221,9 @@ impl ReplicaShard {
     }
 
     pub fn handle_link_closed(&mut self, link: LinkId) {
-        self.session.take_if(|session| session.link == link);
+        if self.session.as_ref().is_some_and(|session| session.link == link) {
+            self.take_session();
+        }
     }
 
     pub fn handle_disk_completion(&mut self, now: Instant, id: DiskRequestId, result: DiskResult) {
@@ -276,6 +287,7 @@ impl ReplicaShard {
         {
             self.inspect_store(now);
         }
+        self.copy_links.fetcher.handle_timeout(now, &mut self.copy_links.output);
         if let Some(store) = &mut self.store {
             store.handle_timeout(now);
         }
@@ -289,6 +301,7 @@ impl ReplicaShard {
             .chain(self.inspection_retry_at)
             .chain(self.link_monitor.poll_timeout())
             .chain(self.departure_deadline)
+            .chain(self.copy_links.fetcher.poll_timeout())
             .min()
     }
 
@@ -301,7 +314,7 @@ impl ReplicaShard {
             if let Some(witness) = self.continuity.poll_witness() {
                 return Some(ReplicaAction::RecordWitness(witness));
             }
-            if let Some(action) = self.actions.pop_front() {
+            if let Some(action) = self.poll_copy_action().or_else(|| self.actions.pop_front()) {
                 if let ReplicaAction::PublishSummary(summary) = &action {
                     self.inspection_retry_at = matches!(summary, Err(StoreError::Io(_)))
                         .then(|| now + INSPECTION_RETRY_DELAY);
@@ -346,14 +359,19 @@ impl ReplicaShard {
         &mut self,
         now: Instant,
         link: LinkId,
-        request: Request,
+        mut request: Request,
         copies: StagedCopies,
     ) -> Result<(), Refusal> {
-        if let Request::Store(request) = &request
-            && let Some(report) = self.load_reporter.record_request(now, &self.config, request)
-            && self.session.as_ref().is_some_and(|session| session.version >= ProtocolVersion::V6)
-        {
-            self.send_response(Response::Load(report));
+        if let Request::Store(request) = &mut request {
+            let CopyLinks { fetcher, output, .. } = &mut self.copy_links;
+            match request {
+                StoreRequest::Repair { versions, .. } => fetcher.resolve_versions(versions),
+                StoreRequest::SetLineage(lineage) if lineage.rebuild.is_none() => {
+                    fetcher.close_links(output)
+                }
+                _ => {}
+            }
+            self.report_load(now, request);
         }
         let refuse = |cause: &str| Err(Refusal::InvalidRequest(cause.to_owned()));
         match request {
@@ -362,6 +380,13 @@ impl ReplicaShard {
             }
             Request::Open(_) | Request::Store(StoreRequest::SetFence(_)) => {
                 return refuse("the fence cannot change on an open link");
+            }
+            Request::OpenReader { .. } => return refuse("a controller's link is no copy link"),
+            Request::SetCopyReaders(nodes) => {
+                self.copy_links.readers.set_permitted_nodes(nodes, &mut self.copy_links.output)
+            }
+            Request::Fetch(request) => {
+                self.copy_links.fetcher.start_fetch(now, *request, &mut self.copy_links.output)
             }
             Request::AllowPolling => {}
             Request::SetBackgroundViews(views) => self.load_reporter.background_views = views,
@@ -430,6 +455,14 @@ impl ReplicaShard {
         Ok(())
     }
 
+    fn report_load(&mut self, now: Instant, request: &StoreRequest) {
+        if let Some(report) = self.load_reporter.record_request(now, &self.config, request)
+            && self.session.as_ref().is_some_and(|session| session.version >= ProtocolVersion::V6)
+        {
+            self.send_response(Response::Load(report));
+        }
+    }
+
     fn forward_response(&mut self, mut response: StoreResponse) {
         let current_link = self.session.as_ref().map(|session| session.link);
         if let StoreResponse::Reply { tag, .. } = &response {
@@ -443,7 +476,12 @@ impl ReplicaShard {
                 self.advance_witness();
                 self.answer_flushes(progress.durable.sequence);
             }
-            StoreResponse::Reply { tag, .. } => match self.recipients.remove(tag) {
+            StoreResponse::Reply { tag, reply } => match self.recipients.remove(tag) {
+                Some(Recipient::Reader { link, tag }) if let StoreReply::Blocks(runs) = reply => {
+                    let CopyLinks { readers, output, .. } = &mut self.copy_links;
+                    let reply = CopyReply { tag, runs: std::mem::take(runs) };
+                    return readers.send_reply(link, reply, output);
+                }
                 Some(Recipient::Controller { link, tag: link_tag })
                     if Some(link) == current_link =>
                 {
@@ -481,8 +519,13 @@ impl ReplicaShard {
         }
     }
 
+    fn take_session(&mut self) -> Option<Session> {
+        self.copy_links.end_session();
+        self.session.take()
+    }
+
     fn close_session(&mut self) {
-        if let Some(Session { link, .. }) = self.session.take() {
+        if let Some(Session { link, .. }) = self.take_session() {
             self.actions.push_back(ReplicaAction::Close { link });
         }
     }

@@ -39,7 +39,7 @@ impl ReplicaShard {
         } else if self.store.is_none() {
             self.open_store(now, request.discards_damaged, request.accepts_loss)?;
         }
-        match self.session.take() {
+        match self.take_session() {
             Some(old) if old.fence != fence => {
                 self.refuse_link(old.link, old.fence.epoch, Refusal::Fenced(epoch));
             }

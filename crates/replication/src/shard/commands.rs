@@ -19,8 +19,8 @@ impl ShardController {
             Command::Suspend => self.suspend(),
             Command::SuspendWithoutWrites => self.suspend_without_writes(),
             Command::BeginEpoch(fence) => self.replicas.outbox.fence = fence,
-            Command::Open { disk, address, attempt, discards_damaged, accepts_loss } => {
-                self.replicas.peers.push(Peer::new(disk, address, attempt, now));
+            Command::Open { disk, node, address, attempt, discards_damaged, accepts_loss } => {
+                self.replicas.peers.push(Peer::new(disk, node, address, attempt, now));
                 self.replicas.dial_peer(
                     now,
                     self.replicas.peers.len() - 1,
@@ -28,10 +28,10 @@ impl ShardController {
                     accepts_loss,
                 );
             }
-            Command::SetAddress { disk, address } => {
+            Command::SetAddress { disk, node, address } => {
                 if let Some(index) = self.replicas.find_by_disk(disk) {
                     let peer = &mut self.replicas.peers[index];
-                    (peer.address, peer.redial_at) = (address, now);
+                    (peer.node, peer.address, peer.redial_at) = (node, address, now);
                 }
             }
             Command::Close(disk) => self.remove_peers(|peer| peer.disk == disk),

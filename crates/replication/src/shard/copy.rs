@@ -3,18 +3,23 @@
 //!
 //! A batch is read, waits for the target's share of the budget, and is written. Each source and the
 //! target have their own shares, so reads from all members overlap the writes.
+//!
+//! Where it can, the target fetches a batch from a source itself, and the repair has only the checksums. The
+//! controller relays whatever that fetch lacks, so only its own reads can show that a version is unreadable.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::{Bound, Range, RangeInclusive};
+use std::time::Instant;
 
 use pipevol_protocol::{
-    BLOCK_SIZE, BlockData, BlockIndex, BlockRun, Checksum, Content, Generation, RepairToken,
-    StoreReply, StoreRequest, VersionKey, append_range,
+    BLOCK_SIZE, BlockData, BlockIndex, BlockRun, Checksum, Content, FetchedRun, Generation,
+    RepairToken, StoreReply, StoreRequest, Tag, VersionKey, append_range,
 };
 use smallvec::SmallVec;
 
 use super::chunk::Context;
+use super::fetch_paths::send_fetch;
 use super::job_budget::{BlockShare, DataPath, PIPELINE_DEPTH};
 use super::loss_guard::{LossGuard, Restoration};
 use super::replica_set::{QueryKey, QueryOutcome};
@@ -25,13 +30,22 @@ use crate::exchange::LinkId;
 struct Batch {
     keys: RangeInclusive<VersionKey>,
     /// As the sources have sent them.
-    runs: Vec<BlockData>,
+    runs: Vec<Run>,
     /// The versions that were read intact, in ascending order.
     intact_blocks: Vec<IntactBlock>,
     /// The versions that no source has returned, each with the checksum that its scan listed.
     missing_versions: Vec<(VersionKey, Checksum)>,
     /// The sources that have not been asked. The last one is next.
     sources: SmallVec<[LinkId; 4]>,
+}
+
+enum Run {
+    Relayed(BlockData),
+    /// The target has the bytes. There is a checksum for each key of the fetch.
+    Fetched {
+        fetch: Tag,
+        checksums: Vec<Option<Checksum>>,
+    },
 }
 
 struct IntactBlock {
@@ -43,6 +57,9 @@ struct IntactBlock {
 
 struct Read {
     query: QueryKey,
+    /// Present if the target fetches the batch from this replica.
+    fetch_source: Option<LinkId>,
+    started_at: Instant,
     batch: Batch,
 }
 
@@ -72,6 +89,20 @@ pub(super) struct Copying {
     pub protected_blocks: BTreeSet<BlockIndex>,
 }
 
+impl Run {
+    /// The blocks at `offsets` must be intact.
+    fn slice_blocks(&self, offsets: Range<usize>) -> BlockRun {
+        match self {
+            Self::Relayed(data) => BlockRun::Data(data.slice_blocks(offsets)),
+            Self::Fetched { fetch, checksums } => BlockRun::Fetched(FetchedRun {
+                fetch: *fetch,
+                offset: offsets.start as u32,
+                checksums: checksums[offsets].iter().flatten().copied().collect(),
+            }),
+        }
+    }
+}
+
 impl Batch {
     /// `runs` answer the `missing_versions`.
     fn add_reply(&mut self, runs: SmallVec<[BlockRun; 1]>) {
@@ -94,10 +125,30 @@ impl Batch {
                     self.missing_versions.push((key, checksum));
                 }
             }
-            self.runs.push(data);
+            self.runs.push(Run::Relayed(data));
         }
         self.missing_versions.extend(versions);
         self.intact_blocks.sort_by_key(|block| block.key);
+    }
+
+    /// `checksums` answer the `missing_versions` of a batch that has no other read.
+    fn add_fetched_blocks(&mut self, fetch: Tag, checksums: Vec<Option<Checksum>>) {
+        for (offset, (key, checksum)) in (0..).zip(std::mem::take(&mut self.missing_versions)) {
+            if checksums.get(offset) == Some(&Some(checksum)) {
+                self.intact_blocks.push(IntactBlock { key, run_index: self.runs.len(), offset });
+            } else {
+                self.missing_versions.push((key, checksum));
+            }
+        }
+        self.runs.push(Run::Fetched { fetch, checksums });
+    }
+
+    /// What the repair of this batch passes through.
+    fn get_write_path(&self) -> DataPath {
+        match self.runs[..] {
+            [Run::Fetched { .. }] => DataPath::Disk,
+            _ => DataPath::DiskAndLink,
+        }
     }
 
     /// A live mutation can replace a version at any time before its repair is sent.
@@ -151,10 +202,27 @@ impl Copying {
         });
         for mut read in std::mem::take(&mut self.reads) {
             match context.replicas.poll_queries(&[read.query]) {
+                QueryOutcome::Pending
+                    if read
+                        .fetch_source
+                        .is_some_and(|link| context.replicas.find_by_link(link).is_none()) =>
+                {
+                    // The target would wait for that source until its timeout.
+                    context.replicas.queries.remove(read.query);
+                }
                 QueryOutcome::Pending => self.reads.push(read),
                 QueryOutcome::Answered(mut replies) => {
-                    let Some(StoreReply::Blocks(runs)) = replies.pop() else { continue };
-                    read.batch.add_reply(runs);
+                    match (replies.pop(), read.fetch_source) {
+                        (Some(StoreReply::Blocks(runs)), None) => read.batch.add_reply(runs),
+                        (Some(StoreReply::Fetched(Some(checksums))), Some(_)) => {
+                            context.fetch_paths.pacer.record_latency(context.now - read.started_at);
+                            read.batch.add_fetched_blocks(read.query.to_tag(), checksums)
+                        }
+                        (_, Some(source)) => {
+                            context.fetch_paths.record_failure(context.now, source)
+                        }
+                        (_, None) => continue,
+                    }
                     read.batch.drop_superseded_versions(&self.differences);
                     self.read_batch(context, read.batch);
                 }
@@ -163,14 +231,19 @@ impl Copying {
             }
         }
         loop {
-            while !self.unsent_batches.is_empty()
-                && context.request_share(self.target, DataPath::DiskAndLink).free_block_count > 0
+            while let Some(path) = self.unsent_batches.front().map(Batch::get_write_path)
+                && context.request_share(self.target, path).free_block_count > 0
                 && let Some(batch) = self.unsent_batches.pop_front()
             {
                 self.write_batch(context, batch, guard, marks_lost);
             }
             let Some(batch) = self.take_batch(context) else { break };
-            self.read_batch(context, batch);
+            match batch.sources.last().filter(|link| context.fetch_paths.is_usable(**link)) {
+                Some(&source) if !batch.missing_versions.is_empty() => {
+                    self.fetch_batch(context, source, batch)
+                }
+                _ => self.read_batch(context, batch),
+            }
         }
         context.budget.buffered_block_count += self.count_buffered_blocks();
     }
@@ -207,12 +280,20 @@ impl Copying {
             (*free_block_count > 0, Reverse(limit_block_count - free_block_count))
         });
         let source_share = sources.last().map_or(target_share, |(_, share)| *share);
-        if source_share.free_block_count == 0 {
+        let is_fetched =
+            sources.last().is_some_and(|(link, _)| context.fetch_paths.is_usable(*link));
+        if source_share.free_block_count == 0
+            || (is_fetched
+                && (context.request_share(self.target, DataPath::Link).free_block_count == 0
+                    || !context.fetch_paths.pacer.permits_fetch(context.now)))
+        {
             return None;
         }
         context.budget.batch_count += 1;
+        // A fetch takes two round trips. Larger transfers would hold up the tenants while the link is half idle.
+        let transfer_count = PIPELINE_DEPTH * if is_fetched { 2 } else { 1 };
         let version_count = (source_share.get_transfer_block_count(PIPELINE_DEPTH))
-            .min(target_share.get_transfer_block_count(PIPELINE_DEPTH))
+            .min(target_share.get_transfer_block_count(transfer_count))
             .min(context.copy_version_count as u64);
         let (mut last, mut missing_versions) = (first, Vec::with_capacity(version_count as usize));
         for (index, (key, content)) in (0..).zip(remaining) {
@@ -238,6 +319,27 @@ impl Copying {
         })
     }
 
+    /// `source` is the next one of `batch`. A relay asks it last.
+    fn fetch_batch(&mut self, context: &mut Context, source: LinkId, mut batch: Batch) {
+        batch.sources.rotate_right(1);
+        let keys = Vec::from_iter(batch.missing_versions.iter().map(|(key, _)| *key));
+        let block_count = keys.len() as u64;
+        let query = send_fetch(context.replicas, context.job, source, self.target, keys);
+        if context.replicas.queries.contains_key(query) {
+            context.charge_query(query, source, DataPath::DiskAndLink, block_count);
+            let share = context.request_share(self.target, DataPath::Link);
+            let share_fraction = block_count as f64 / share.limit_block_count as f64;
+            context.fetch_paths.pacer.record_start(context.now, share_fraction);
+            context.charge_query(query, self.target, DataPath::Link, block_count);
+            self.reads.push(Read {
+                query,
+                fetch_source: Some(source),
+                started_at: context.now,
+                batch,
+            });
+        }
+    }
+
     /// Asks the next source for the data that `batch` still lacks, or else queues it for the target.
     fn read_batch(&mut self, context: &mut Context, mut batch: Batch) {
         let versions = &batch.missing_versions;
@@ -247,8 +349,8 @@ impl Copying {
         let keys = versions.iter().map(|(key, _)| *key).collect();
         let query = context.send_query(source, |tag| StoreRequest::ReadVersions { tag, keys });
         if context.replicas.queries.contains_key(query) {
-            context.charge_query(query, DataPath::DiskAndLink, versions.len() as u64);
-            self.reads.push(Read { query, batch });
+            context.charge_query(query, source, DataPath::DiskAndLink, versions.len() as u64);
+            self.reads.push(Read { query, fetch_source: None, started_at: context.now, batch });
         }
     }
 
@@ -283,6 +385,7 @@ impl Copying {
     ) {
         batch.drop_superseded_versions(&self.differences);
         let skipped_blocks = self.list_skipped_blocks(context, &batch, guard, marks_lost);
+        let path = batch.get_write_path();
         let (mut pieces, mut restored_ranges) = (Vec::new(), Vec::new());
         let (mut data_block_count, mut has_new_mark) = (0, false);
         let mut intact_blocks = batch.intact_blocks.iter().peekable();
@@ -325,7 +428,7 @@ impl Copying {
         }
         let versions = pieces.into_iter().map(|(key, piece)| match piece {
             Piece::Data { run_index, offsets } => {
-                (key, BlockRun::Data(batch.runs[run_index].slice_blocks(offsets)))
+                (key, batch.runs[run_index].slice_blocks(offsets))
             }
             Piece::Marker(run) => (key, run),
         });
@@ -333,7 +436,7 @@ impl Copying {
         let query =
             context.send_query(link, |tag| StoreRequest::Repair { tag, token, ranges, versions });
         if context.replicas.queries.contains_key(query) {
-            context.charge_query(query, DataPath::DiskAndLink, data_block_count);
+            context.charge_query(query, link, path, data_block_count);
             self.writes.push(query);
         }
     }

@@ -1,6 +1,6 @@
 //! Charges the queries of one job to the node's [`CopyBudget`], from each request to its reply.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use smallvec::SmallVec;
 
@@ -14,10 +14,17 @@ const MIN_TRANSFER_BLOCK_COUNT: u64 = 4;
 /// A share is divided into this many transfers, so that their stages overlap.
 pub(super) const PIPELINE_DEPTH: u64 = 4;
 
+/// A scan of fewer blocks costs more in messages and index reads than in data. A job with a smaller share pauses
+/// between its scans instead, so the jobs of a disk take turns.
+const MIN_SCAN_BLOCK_COUNT: u64 = 32;
+/// Bounds the pause that follows a stall.
+const MAX_SCAN_PAUSE: Duration = Duration::from_millis(250);
+
 /// What the block data of a query passes through.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum DataPath {
     Disk,
+    Link,
     DiskAndLink,
 }
 
@@ -54,14 +61,19 @@ pub(super) struct JobBudget {
     pub buffered_block_count: u64,
     /// The batches that the job's copies have started.
     pub batch_count: usize,
+    /// The bytes that the job's scans may have in flight on average, if that is less than one scan.
+    mean_scan_bytes: Option<u64>,
+    pub scans_paused_until: Option<Instant>,
 }
 
 /// Empty if `link` has closed.
 fn list_resources(replicas: &ReplicaSet, link: LinkId, path: DataPath) -> Resources {
     let Some(index) = replicas.find_by_link(link) else { return Resources::new() };
     let mut resources = Resources::from(replicas.peers[index].list_resources());
-    resources
-        .retain(|resource| path == DataPath::DiskAndLink || matches!(resource, Resource::Disk(_)));
+    resources.retain(|resource| match resource {
+        Resource::Disk(_) => path != DataPath::Link,
+        Resource::Link(_) => path != DataPath::Disk,
+    });
     resources
 }
 
@@ -72,6 +84,8 @@ impl JobBudget {
             charges: Vec::new(),
             buffered_block_count: 0,
             batch_count: 0,
+            mean_scan_bytes: None,
+            scans_paused_until: None,
         }
     }
 
@@ -92,16 +106,37 @@ impl JobBudget {
         }
     }
 
-    /// A query without data costs as much as one block.
+    /// The size of the next scan, of which `shares` should each hold `scan_count`. It is `None` while the job must wait.
+    pub fn size_scan(
+        &mut self,
+        now: Instant,
+        shares: &[BlockShare],
+        scan_count: u64,
+    ) -> Option<u64> {
+        let sizes = shares.iter().map(|share| share.get_transfer_block_count(scan_count));
+        let limits =
+            shares.iter().map(|share| share.limit_block_count.max(MIN_TRANSFER_BLOCK_COUNT));
+        self.mean_scan_bytes = limits
+            .min()
+            .filter(|count| *count < MIN_SCAN_BLOCK_COUNT)
+            .map(|count| count * BLOCK_BYTES);
+        (self.scans_paused_until <= Some(now)
+            && shares.iter().all(|share| share.free_block_count > 0))
+        .then(|| sizes.min().unwrap_or(u64::MAX).max(MIN_SCAN_BLOCK_COUNT))
+    }
+
+    /// Charges `path` of the replica on `link`. A query without data costs as much as one block.
     pub fn charge_query(
         &mut self,
         now: Instant,
         replicas: &ReplicaSet,
         query: QueryKey,
-        path: DataPath,
+        (link, path): (LinkId, DataPath),
         block_count: u64,
     ) {
-        let Some(link) = replicas.queries.get(query).map(|query| query.link) else { return };
+        if !replicas.queries.contains_key(query) {
+            return;
+        }
         let (resources, bytes) =
             (list_resources(replicas, link, path), block_count.max(1) * BLOCK_BYTES);
         self.account.start_transfer(now, &resources, bytes);
@@ -117,6 +152,11 @@ impl JobBudget {
                 query => query.map(|_| now - charge.started_at),
             };
             self.account.finish_transfer(now, &charge.resources, charge.bytes, latency);
+            if let Some((latency, mean_bytes)) = latency.zip(self.mean_scan_bytes) {
+                let factor = charge.bytes.saturating_sub(mean_bytes) as f64 / mean_bytes as f64;
+                let pause = latency.mul_f64(factor).min(MAX_SCAN_PAUSE);
+                self.scans_paused_until = self.scans_paused_until.max(Some(now + pause));
+            }
             false
         });
     }

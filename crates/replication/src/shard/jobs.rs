@@ -6,9 +6,11 @@ use std::time::{Duration, Instant};
 use pipevol_protocol::{
     BLOCK_LIMIT, BlockIndex, BlockRange, DiskId, Generation, Mutation, ReadScope, define_counter,
 };
+use smallvec::SmallVec;
 
 use super::broadcast::Broadcast;
 use super::chunk::{CheckPlanner, Chunk, Context, Planner};
+use super::fetch_paths::{FetchPaths, announce_copy_readers};
 use super::health::is_recent;
 use super::job_budget::JobBudget;
 use super::replica_set::{QueryKey, ReplicaSet};
@@ -67,6 +69,7 @@ enum Job {
         purpose: Purpose,
         traversal: Box<Traversal>,
         budget: Option<JobBudget>,
+        fetch_paths: FetchPaths,
     },
 }
 
@@ -264,7 +267,8 @@ impl JobTable {
     }
 
     pub fn start_traversal(&mut self, purpose: Purpose, traversal: Traversal) {
-        self.insert(Job::Traversal { purpose, traversal: Box::new(traversal), budget: None });
+        let (traversal, fetch_paths) = (Box::new(traversal), FetchPaths::default());
+        self.insert(Job::Traversal { purpose, traversal, budget: None, fetch_paths });
     }
 
     fn insert(&mut self, job: Job) {
@@ -288,6 +292,7 @@ impl ShardController {
     pub(super) fn advance_jobs(&mut self, now: Instant) {
         while std::mem::take(&mut self.jobs.is_awake) {
             self.jobs.wake_time = None;
+            self.update_copy_readers();
             for _ in 0..self.jobs.jobs.len() {
                 let Some((id, mut job)) = self.jobs.jobs.pop_front() else { break };
                 let target = job.get_target();
@@ -309,10 +314,10 @@ impl ShardController {
                             | Purpose::UrgentScrub,
                         ..
                     } if self.jobs.is_cloning() => false,
-                    Job::Traversal { purpose, traversal, budget } => {
+                    Job::Traversal { purpose, traversal, budget, fetch_paths } => {
                         let budget =
                             budget.get_or_insert_with(|| JobBudget::new(&self.copy_budget));
-                        self.advance_traversal(now, id, *purpose, traversal, budget)
+                        self.advance_traversal(now, id, *purpose, traversal, budget, fetch_paths)
                     }
                 };
                 if is_ended {
@@ -321,10 +326,26 @@ impl ShardController {
                     self.jobs.jobs.push_back((id, job));
                 }
             }
+            self.update_copy_readers();
             if self.phase == Phase::Serving {
                 self.jobs.start_urgent_scrub_if_needed(now, &self.replicas);
                 self.jobs.start_read_retry_if_needed(now);
             }
+        }
+    }
+
+    fn update_copy_readers(&mut self) {
+        let purposes = self.jobs.jobs.iter().filter_map(|(_, job)| job.get_purpose());
+        let targets = purposes.filter_map(|purpose| self.find_fetching_target(purpose));
+        let targets = SmallVec::<[_; 2]>::from_iter(targets);
+        announce_copy_readers(&mut self.replicas, &targets);
+    }
+
+    /// The copies of a takeover are too short to gain from a further connection.
+    fn find_fetching_target(&self, purpose: Purpose) -> Option<LinkId> {
+        match purpose {
+            Purpose::Rebuild(target) if self.phase == Phase::Serving => Some(target),
+            _ => None,
         }
     }
 
@@ -350,7 +371,11 @@ impl ShardController {
         purpose: Purpose,
         traversal: &mut Traversal,
         budget: &mut JobBudget,
+        fetch_paths: &mut FetchPaths,
     ) -> bool {
+        if let Some(target) = self.find_fetching_target(purpose) {
+            fetch_paths.advance_probes(now, &mut self.replicas, job, target);
+        }
         let has_active_client = self.phase == Phase::Serving
             && is_recent(self.last_request_at, now, CLIENT_ACTIVITY_PERIOD);
         let unreadable_timeout = self.get_unreadable_timeout(purpose);
@@ -370,6 +395,7 @@ impl ShardController {
             replicas: &mut self.replicas,
             catalog: &self.catalog,
             budget,
+            fetch_paths,
             copy_version_count: self.limits.copy_version_count,
             unreadable_timeout,
             restorations: &mut restorations,
@@ -383,8 +409,17 @@ impl ShardController {
             self.jobs.iter_chunks().for_each(|chunk| chunk.observe_restoration(restoration));
         }
         self.jobs.add_unread_ranges(std::mem::take(&mut traversal.results.unread_ranges));
-        let wake_time = traversal.get_wake_time(now).filter(|_| !is_finished);
-        self.jobs.wake_time = self.jobs.wake_time.into_iter().chain(wake_time).min();
+        let resume_time = budget.scans_paused_until.filter(|time| *time > now);
+        let wake_time = traversal
+            .get_wake_time(now)
+            .into_iter()
+            .chain(resume_time)
+            .min()
+            .filter(|_| !is_finished);
+        self.jobs.wake_time = [self.jobs.wake_time, wake_time, fetch_paths.pacer.wake_time.take()]
+            .into_iter()
+            .flatten()
+            .min();
 
         match purpose {
             Purpose::CheckTarget(target) => return self.advance_target_check(target, traversal),

@@ -18,6 +18,7 @@ mod distance;
 mod durability;
 mod excess_latency;
 mod failure_detector;
+mod fetch_paths;
 mod flush_predictor;
 mod flush_record;
 mod health;

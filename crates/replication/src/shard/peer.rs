@@ -39,6 +39,8 @@ pub(super) enum Role {
 
 pub(super) struct Peer {
     pub disk: DiskId,
+    /// The name of its node.
+    pub node: String,
     pub address: SocketAddr,
     pub attempt: AttemptId,
     pub role: Role,
@@ -127,6 +129,8 @@ pub(super) struct LinkState {
     pub read_window: ReadWindow,
     /// As the replica was last told.
     pub background_views: Vec<View>,
+    /// The links of the targets that may read from the replica, as it was last told.
+    pub copy_readers: Vec<LinkId>,
     /// When the reply to the oldest pending query was due, as of the last check.
     pub oldest_query_at: Option<Instant>,
     /// When the oldest pending query was last answered. Answers to later ones do not hide one that hangs.
@@ -169,6 +173,7 @@ impl LinkState {
             answered_probe_at: None,
             read_window: ReadWindow::default(),
             background_views: Vec::new(),
+            copy_readers: Vec::new(),
             oldest_query_at: None,
             query_progress_at: now,
         }
@@ -200,9 +205,16 @@ impl LinkState {
 }
 
 impl Peer {
-    pub fn new(disk: DiskId, address: SocketAddr, attempt: AttemptId, now: Instant) -> Self {
+    pub fn new(
+        disk: DiskId,
+        node: String,
+        address: SocketAddr,
+        attempt: AttemptId,
+        now: Instant,
+    ) -> Self {
         Self {
             disk,
+            node,
             address,
             attempt,
             role: Role::Candidate,

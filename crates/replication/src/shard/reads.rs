@@ -510,7 +510,7 @@ pub(super) fn split_runs(runs: &[BlockRun]) -> impl Iterator<Item = BlockRun> {
             BlockRun::Data(data) => BlockRun::Data(data.slice_block(index)),
             BlockRun::Zero(_) => BlockRun::Zero(1),
             BlockRun::Lost(_) | BlockRun::LostData(_) => BlockRun::Lost(1),
-            BlockRun::Absent(_) => BlockRun::Absent(1),
+            BlockRun::Absent(_) | BlockRun::Fetched(_) => BlockRun::Absent(1),
         })
     })
 }
@@ -519,7 +519,9 @@ fn is_intact(run: &BlockRun) -> bool {
     match run {
         BlockRun::Data(data) => data.is_intact(),
         BlockRun::Zero(_) => true,
-        BlockRun::Lost(_) | BlockRun::LostData(_) | BlockRun::Absent(_) => false,
+        BlockRun::Lost(_) | BlockRun::LostData(_) | BlockRun::Absent(_) | BlockRun::Fetched(_) => {
+            false
+        }
     }
 }
 

@@ -24,6 +24,12 @@ slotmap::new_key_type! {
     pub(super) struct QueryKey;
 }
 
+impl QueryKey {
+    pub fn to_tag(self) -> Tag {
+        Tag(self.data().as_ffi())
+    }
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum QueryOwner {
     /// `block_count` is its charge to the read window of the link.
@@ -309,7 +315,7 @@ impl ReplicaSet {
     ) -> QueryKey {
         let Some(index) = self.find_by_link(link) else { return QueryKey::null() };
         self.queries.insert_with_key(|key| {
-            let request = build_request(Tag(key.data().as_ffi()));
+            let request = build_request(key.to_tag());
             if matches!(request, StoreRequest::Repair { .. } | StoreRequest::SetLostRange { .. })
                 && self.peers[index].is_required()
             {
@@ -326,6 +332,21 @@ impl ReplicaSet {
             self.outbox.send_store_request(link, request);
             Query { link, owner, expected_at, reply: None }
         })
+    }
+
+    /// As [`Self::send_query`], for a request that is not for the store. A missing reply counts against no replica.
+    pub fn send_untimed_query(
+        &mut self,
+        link: LinkId,
+        owner: QueryOwner,
+        build_request: impl FnOnce(Tag) -> Request,
+    ) -> QueryKey {
+        if self.find_by_link(link).is_none() {
+            return QueryKey::null();
+        }
+        let key = self.queries.insert(Query { link, owner, expected_at: None, reply: None });
+        self.outbox.send_request(link, build_request(key.to_tag()));
+        key
     }
 
     /// Sends the same query on each of `links`, at the same point of the sequence.

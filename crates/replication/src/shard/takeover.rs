@@ -173,6 +173,7 @@ mod tests {
                 now,
                 ShardCommand(Command::Open {
                     disk,
+                    node: String::new(),
                     address,
                     attempt,
                     discards_damaged,

@@ -182,13 +182,11 @@ impl Traversal {
     fn request_scan_size(&self, context: &mut Context, max_entry_count: u32) -> Option<u32> {
         let scan_count = if self.entry_interval.is_some() { 1 } else { PIPELINE_DEPTH };
         let requests = self.planner.list_scan_requests(context.replicas)?;
-        let (mut entry_count, mut is_permitted) = (u64::from(max_entry_count), true);
-        for request in requests.iter().filter(|request| request.verifies_data) {
-            let share = context.request_share(request.link, DataPath::Disk);
-            entry_count = entry_count.min(share.get_transfer_block_count(scan_count));
-            is_permitted &= share.free_block_count > 0;
-        }
-        is_permitted.then_some(entry_count as u32)
+        let links =
+            requests.iter().filter(|request| request.verifies_data).map(|request| request.link);
+        let shares = Vec::from_iter(links.map(|link| context.request_share(link, DataPath::Disk)));
+        let entry_count = context.budget.size_scan(context.now, &shares, scan_count)?;
+        Some(entry_count.min(max_entry_count.into()) as u32)
     }
 
     /// Removes the first pending ranges, with at most `block_count` blocks.

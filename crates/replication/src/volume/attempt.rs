@@ -177,7 +177,7 @@ impl VolumeContext {
 
     fn open_store(
         &mut self,
-        &ReplicaSpec { disk, address, .. }: &ReplicaSpec,
+        &ReplicaSpec { disk, ref node, address, .. }: &ReplicaSpec,
         shard: ShardIndex,
         attempt: AttemptId,
         discards_damaged: bool,
@@ -185,7 +185,14 @@ impl VolumeContext {
         let accepts_loss = self.spec.salvage_count > self.committer.membership.salvage_count;
         self.send_command(
             shard,
-            Command::Open { disk, address, attempt, discards_damaged, accepts_loss },
+            Command::Open {
+                disk,
+                node: node.clone(),
+                address,
+                attempt,
+                discards_damaged,
+                accepts_loss,
+            },
         );
     }
 

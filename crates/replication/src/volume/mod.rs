@@ -157,9 +157,10 @@ impl VolumeController {
             spec.salvage_candidates = std::mem::take(&mut self.context.spec.salvage_candidates);
             spec.salvaged_export = self.context.spec.salvaged_export;
         }
-        for &ReplicaSpec { disk, address, .. } in &spec.replicas {
+        for &ReplicaSpec { disk, ref node, address, .. } in &spec.replicas {
             if self.context.find_replica(disk).is_some_and(|old| old.address != address) {
-                self.context.broadcast_command(Command::SetAddress { disk, address });
+                let node = node.clone();
+                self.context.broadcast_command(Command::SetAddress { disk, node, address });
                 self.context.redial_replica(disk);
             }
         }

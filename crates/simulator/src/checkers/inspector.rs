@@ -219,7 +219,7 @@ impl RecoveredStore {
             }
             BlockRun::Zero(_) => Some(Content::Zero),
             BlockRun::Lost(_) | BlockRun::LostData(_) => Some(Content::Lost),
-            BlockRun::Absent(_) => None,
+            BlockRun::Absent(_) | BlockRun::Fetched(_) => None,
         };
         Ok(iter_blocks(&runs).map(|(run, index)| read_block(run, index)).collect())
     }

@@ -188,7 +188,9 @@ impl UnreadableBlocks {
                 BlockRun::Data(data) => !data.slice_block(index).is_intact(),
                 BlockRun::Zero(_) => false,
                 BlockRun::Absent(_) => true,
-                BlockRun::LostData(_) => panic!("BlockRun::LostData is valid only in a repair"),
+                BlockRun::LostData(_) | BlockRun::Fetched(_) => {
+                    panic!("{run:?} is valid only in a repair")
+                }
                 BlockRun::Lost(_) if has_unreadable_index => true,
                 BlockRun::Lost(_) => {
                     self.find_mark(link.key, link.disk, block).is_some_and(|mark| {

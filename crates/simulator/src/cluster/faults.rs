@@ -234,9 +234,15 @@ impl Cluster {
         environment.release_events(delay);
     }
 
+    /// The routes of the controllers' links and of the replicas' copy links.
+    fn list_data_links(&self) -> Vec<Route> {
+        let links = self.controllers.values().flat_map(ControllerProcess::iter_links);
+        links.chain(self.replicas.values().flat_map(|replica| replica.iter_copy_links())).collect()
+    }
+
     /// Resets each connection of a data link to the replica node `node` for which `is_selected` returns true.
     pub fn reset_links(&mut self, node: NodeId, mut is_selected: impl FnMut() -> bool) {
-        let links = self.controllers.values().flat_map(ControllerProcess::iter_links);
+        let links = self.list_data_links().into_iter();
         for link in links.filter(|link| link.to.node == node && is_selected()) {
             tracing::trace!("fault: reset of the link from {} to {}", link.from, link.to);
             for route in [link, link.to_reverse()] {
@@ -249,7 +255,7 @@ impl Cluster {
     /// Holds one or both directions of each connection of a data link to `node` for which `is_selected`
     /// returns true, until [`Self::resume_connections`].
     pub fn stall_connections(&mut self, node: NodeId, mut is_selected: impl FnMut() -> bool) {
-        let links = self.controllers.values().flat_map(ControllerProcess::iter_links);
+        let links = self.list_data_links().into_iter();
         let routes =
             links.filter(|link| link.to.node == node).flat_map(|link| [link, link.to_reverse()]);
         for route in routes.filter(|_| is_selected()) {

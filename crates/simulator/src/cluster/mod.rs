@@ -5,6 +5,7 @@ mod agent;
 mod client_socket;
 mod client_task;
 mod controller_node;
+mod copy_links;
 mod damaged_copies;
 mod disk;
 mod faults;
@@ -63,6 +64,8 @@ pub struct ClusterConfig {
     pub disk_latency: Duration,
     pub transport: Transport,
     pub channels: ChannelConfig,
+    /// The share of the replies on copy links that are delayed, damaged or replaced by a reset.
+    pub copy_fault_probability: f64,
     /// Each node's clock runs faster or slower than true time by up to this much.
     pub max_clock_drift_percent: u64,
     /// The share of flushes, takeovers and joins after which the checkers recover copies of the
@@ -91,6 +94,7 @@ impl Default for ClusterConfig {
             disk_latency: Duration::from_micros(100),
             transport: Transport::UnixSocket,
             channels: ChannelConfig::default(),
+            copy_fault_probability: 0.0,
             max_clock_drift_percent: 0,
             inspection_probability: 0.05,
             index_cache_bytes: 64 << 20,
@@ -122,6 +126,7 @@ struct Context {
     volume_events: Vec<VolumeEventKind>,
     client_change_count: u64,
     transition_count: u64,
+    relayed_block_count: u64,
 }
 
 impl Context {
@@ -200,6 +205,7 @@ impl Cluster {
             volume_events: Vec::new(),
             client_change_count: 0,
             transition_count: 0,
+            relayed_block_count: 0,
         };
         let manager = ManagerNode { policy, records: Records::new(), process: None };
         let mut cluster =
@@ -274,6 +280,11 @@ impl Cluster {
 
     pub fn count_events(&self, kind: VolumeEventKind) -> usize {
         self.context.volume_events.iter().filter(|event| **event == kind).count()
+    }
+
+    /// The data blocks that controllers have sent in repairs.
+    pub fn count_relayed_blocks(&self) -> u64 {
+        self.context.relayed_block_count
     }
 
     /// The record in the metadata store, or the default before the first commit.

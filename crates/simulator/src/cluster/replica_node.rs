@@ -18,6 +18,7 @@ use rand::Rng;
 
 use super::Context;
 use super::agent::Agent;
+use super::copy_links::CopyLinks;
 use super::disk::{DiskImage, VirtualDisk};
 use super::link_end::{LinkEnd, LinkInput};
 use crate::checkers::{CheckResult, LinkKey};
@@ -49,6 +50,7 @@ pub(super) struct ReplicaProcess {
     directory_locks: DirectoryLocks,
     shards: BTreeMap<ShardKey, ReplicaShard>,
     links: BTreeMap<LinkId, LinkEnd<Response, VerifiedRequest>>,
+    copy_links: CopyLinks,
     assignments: Assignments,
     pending_deletions: Vec<ReplicaDeletion>,
     inventory: StoreInventory,
@@ -81,6 +83,7 @@ impl ReplicaNode {
             directory_locks: DirectoryLocks::default(),
             shards: BTreeMap::new(),
             links: BTreeMap::new(),
+            copy_links: CopyLinks::default(),
             assignments: Assignments {
                 permissions: self.permissions.clone(),
                 ..Assignments::default()
@@ -102,7 +105,13 @@ impl ReplicaNode {
         let Some(process) = self.process.take() else { return Vec::new() };
         self.disk.interrupt_requests(&mut context.environment.random, |_| true);
         self.disk.journal = None;
-        process.links.values().flat_map(LinkEnd::iter_routes).chain([process.agent.route]).collect()
+        let links = process.links.values().flat_map(LinkEnd::iter_routes);
+        links.chain(process.copy_links.iter_routes()).chain([process.agent.route]).collect()
+    }
+
+    /// The routes to other replica nodes.
+    pub fn iter_copy_links(&self) -> impl Iterator<Item = Route> {
+        self.process.iter().flat_map(|process| process.copy_links.iter_routes())
     }
 
     pub fn set_cpu_shortage(&self, lacks_cpu: bool) {
@@ -129,6 +138,10 @@ impl ReplicaNode {
         };
         let key = ShardKey { volume, shard };
         self.resize_staging_ring(context);
+        if matches!(turn.route.from.node, NodeId::Replica(_)) && turn.route.from.node != self.node {
+            self.run_copy_turn(context, key, turn);
+            return Ok(());
+        }
         let link = self.find_or_accept_link(context, key, &turn)?;
         if link.is_none() {
             context.refuse_connection(&turn);
@@ -176,6 +189,14 @@ impl ReplicaNode {
         }
         self.execute_actions(context, key);
         Ok(())
+    }
+
+    fn run_copy_turn(&mut self, context: &mut Context, key: ShardKey, turn: Turn) {
+        let Some(process) = &mut self.process else { return context.refuse_connection(&turn) };
+        let (now, shard) =
+            (context.environment.read_clock(self.node), process.shards.get_mut(&key));
+        process.copy_links.deliver_messages(context, now, (self.disk.image.id, key), shard, turn);
+        self.execute_actions(context, key);
     }
 
     /// The target is the same for many turns, so that the ring reaches every size under load.
@@ -290,8 +311,12 @@ impl ReplicaNode {
         if shard.poll_timeout().is_some_and(|deadline| deadline <= now) {
             shard.handle_timeout(now);
         }
+        let endpoint = Endpoint { node: self.node, machine: Machine::Store(key.volume, key.shard) };
         while let Some(action) = shard.poll_action(now) {
             match action {
+                ReplicaAction::Copy(action) => {
+                    process.copy_links.execute_action(context, endpoint, key, action)
+                }
                 ReplicaAction::Send { link, frame } => {
                     if let Some(end) = process.links.get_mut(&link) {
                         let link = LinkKey::new(disk, key, frame.epoch, end.route);
@@ -316,7 +341,6 @@ impl ReplicaNode {
                 }
             }
         }
-        let endpoint = Endpoint { node: self.node, machine: Machine::Store(key.volume, key.shard) };
         context.environment.set_timer(endpoint, shard.poll_timeout());
     }
 
@@ -359,6 +383,7 @@ impl ReplicaNode {
         for (_, mut end) in process.links.extract_if(.., |_, end| is_deleted(end.route.from)) {
             end.drop_connections(context);
         }
+        process.copy_links.drop_links(context, is_deleted);
         let environment = &mut context.environment;
         environment.discard_messages(|route| is_deleted(route.from) && is_deleted(route.to));
         process.shards.retain(|key, _| key.volume != volume);

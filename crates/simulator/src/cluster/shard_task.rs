@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 use std::time::Instant;
 
-use pipevol_protocol::{DiskId, OwnerId, Request, Response, ShardKey, StoreRequest};
+use pipevol_protocol::{DiskId, Message as _, OwnerId, Request, Response, ShardKey, StoreRequest};
 use pipevol_replication::{
     CopyBudget, LinkId, RackDistances, ShardAction, ShardController, ShardLimits,
 };
@@ -107,11 +107,15 @@ impl ShardTask {
                 self.links.insert(link, (disk, end));
                 return Ok(());
             }
-            ShardAction::Send { link, frame } => {
+            ShardAction::Send { link, mut frame } => {
                 let Some((disk, end)) = self.links.get_mut(&link) else { return Ok(()) };
                 let link_key = LinkKey::new(*disk, self.key, frame.epoch, end.route);
                 context.checkers.observe_request(link_key, &frame.message)?;
                 context.transition_count += u64::from(is_transition(&frame.message));
+                if let Request::Store(StoreRequest::Repair { .. }) = frame.message {
+                    let block_count = &mut context.relayed_block_count;
+                    frame.message.visit_data(|data| *block_count += data.block_count());
+                }
                 let faults = context.environment.get_host(end.route.to.node).network_faults;
                 let is_copy =
                     matches!(frame.message, Request::Store(StoreRequest::SetRecordCopy(_)));

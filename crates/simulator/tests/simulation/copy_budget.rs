@@ -12,12 +12,12 @@ use crate::rebuild::damage_block;
 use crate::support::*;
 
 const VOLUME_MIB: u64 = 16;
-const VOLUME_BLOCK_COUNT: u32 = VOLUME_MIB as u32 * 256;
+pub const VOLUME_BLOCK_COUNT: u32 = VOLUME_MIB as u32 * 256;
 /// 31 MiB/s.
-const BLOCK_INTERVAL: Duration = Duration::from_micros(125);
+pub const BLOCK_INTERVAL: Duration = Duration::from_micros(125);
 
 /// Returns a full volume of one shard, its members, and a replica node without it.
-fn start_full_volume(
+pub fn start_full_volume(
     replica_count: u8,
     configure: impl FnOnce(&mut ClusterConfig),
 ) -> CheckResult<(Simulation, Vec<NodeId>, NodeId)> {
@@ -37,12 +37,12 @@ fn start_full_volume(
     Ok((simulation, members, spare))
 }
 
-fn limit_link(simulation: &mut Simulation, node: NodeId, block_interval: Duration) {
+pub fn limit_link(simulation: &mut Simulation, node: NodeId, block_interval: Duration) {
     let faults = NetworkFaults { block_interval, ..Default::default() };
     simulation.cluster.set_network_faults(node, faults);
 }
 
-fn start_third_copy(simulation: &mut Simulation) -> CheckResult {
+pub fn start_third_copy(simulation: &mut Simulation) -> CheckResult {
     let update = UpdateVolumeRequest { replica_count: Some(3), ..Default::default() };
     simulation.start_admin_request(AdminRequest::Volume(VOLUME, VolumeAction::Update(update)));
     simulation.wait_for_event(VolumeEventKind::RebuildStarted)

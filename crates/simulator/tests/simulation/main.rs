@@ -11,6 +11,7 @@ mod data_loss;
 mod data_path;
 mod degraded_clones;
 mod diffs;
+mod direct_copies;
 mod diverged_targets;
 mod erasure;
 mod exhausted_disks;

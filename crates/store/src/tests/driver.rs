@@ -80,6 +80,7 @@ pub fn list_contents(runs: &[BlockRun]) -> Vec<Option<Content>> {
         BlockRun::LostData(checksum) => vec![Some(Content::LostData(*checksum))],
         BlockRun::Lost(count) => vec![Some(Content::Lost); *count as usize],
         BlockRun::Absent(count) => vec![None; *count as usize],
+        BlockRun::Fetched(_) => panic!("a store returned {run:?}"),
     };
     runs.iter().flat_map(list_run).collect()
 }

@@ -38,20 +38,15 @@ fn hash_host(node: &Node) -> HostHash {
 pub(super) struct CopyPath(Vec<(Resource, u64)>);
 
 impl CopyPath {
-    /// The controller reads about equally from all members, and sends each block to `target`.
+    /// `target` fetches about equally from all members.
     pub fn new(cluster: &Cluster, id: VolumeId, target: DiskId) -> Self {
-        let record = &cluster.volumes[&id].record;
-        let controller = hash_host(&cluster.nodes[&record.controller]);
-        let sources = &record.membership.healthy_set;
-        let mut entries = Vec::new();
-        for &disk in sources.iter().chain([&target]) {
-            let host = hash_host(cluster.get_disk_node(disk));
-            let (divisor, sender, receiver) = match disk == target {
-                true => (1, controller, host),
-                false => (sources.len() as u64, host, controller),
-            };
+        let sources = &cluster.volumes[&id].record.membership.healthy_set;
+        let (receiver, divisor) = (hash_host(cluster.get_disk_node(target)), sources.len() as u64);
+        let mut entries = vec![(Resource::Disk(target), 1)];
+        for &disk in sources {
+            let sender = hash_host(cluster.get_disk_node(disk));
             entries.push((Resource::Disk(disk), divisor));
-            if host != controller {
+            if sender != receiver {
                 entries.push((Resource::OutboundLink(sender), divisor));
                 entries.push((Resource::InboundLink(receiver), divisor));
             }

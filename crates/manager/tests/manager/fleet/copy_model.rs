@@ -83,16 +83,15 @@ impl Fleet {
         let volume = node.assignments.volumes.iter().find(|volume| volume.spec.id == id).unwrap();
         let sources = &volume.membership.healthy_set;
         let mut resources = vec![(Resource::Stream(id, target), 1.0)];
-        for replica in &volume.spec.replicas {
-            let hosts = [node, &self.nodes[&replica.node]].map(|node| &node.registration.host);
-            let (fraction, [sender, receiver]) = match replica.disk {
-                disk if disk == target => (1.0, hosts),
-                disk if sources.contains(&disk) => {
-                    (1.0 / sources.len() as f64, [hosts[1], hosts[0]])
-                }
-                _ => continue,
-            };
-            resources.push((Resource::Disk(replica.disk), fraction));
+        let find_host = |disk| {
+            let replica = volume.spec.replicas.iter().find(|replica| replica.disk == disk)?;
+            Some(&self.nodes[&replica.node].registration.host)
+        };
+        let Some(receiver) = find_host(target) else { return resources };
+        resources.push((Resource::Disk(target), 1.0));
+        let fraction = 1.0 / sources.len() as f64;
+        for (source, sender) in sources.iter().filter_map(|disk| Some((*disk, find_host(*disk)?))) {
+            resources.push((Resource::Disk(source), fraction));
             if sender != receiver {
                 resources.push((Resource::Outbound(sender.clone()), fraction));
                 resources.push((Resource::Inbound(receiver.clone()), fraction));

@@ -21,6 +21,7 @@ use self::live_mutation::LiveMutation;
 pub(super) use self::rebuild_planner::RebuildPlanner;
 use super::comparison::Correction;
 use super::copy::Copying;
+use super::fetch_paths::FetchPaths;
 use super::job_budget::{BlockShare, DataPath, JobBudget};
 use super::jobs::JobId;
 use super::loss_guard::{LossGuard, Restoration};
@@ -40,6 +41,8 @@ pub(super) struct Context<'a> {
     pub job: JobId,
     pub replicas: &'a mut ReplicaSet,
     pub budget: &'a mut JobBudget,
+    /// None is usable unless the job is a rebuild.
+    pub fetch_paths: &'a mut FetchPaths,
     pub catalog: &'a Catalog,
     pub copy_version_count: usize,
     /// A rebuild retries unreadable versions for this long before it marks them lost on the target.
@@ -53,8 +56,14 @@ impl Context<'_> {
         self.budget.request_share(self.now, self.replicas, link, path)
     }
 
-    pub fn charge_query(&mut self, query: QueryKey, path: DataPath, block_count: u64) {
-        self.budget.charge_query(self.now, self.replicas, query, path, block_count);
+    pub fn charge_query(
+        &mut self,
+        query: QueryKey,
+        link: LinkId,
+        path: DataPath,
+        block_count: u64,
+    ) {
+        self.budget.charge_query(self.now, self.replicas, query, (link, path), block_count);
     }
 
     pub fn send_query(
@@ -287,7 +296,7 @@ impl Chunk {
                 reuse,
             });
             if verifies_data {
-                context.charge_query(query, DataPath::Disk, block_count);
+                context.charge_query(query, link, DataPath::Disk, block_count);
             }
             query
         });

@@ -48,6 +48,7 @@ fn repair_that_copies_a_trim_keeps_the_unread_index_pages_of_its_target() {
         replicas: &mut ReplicaSet::new(ShardKey { volume: VolumeId(1), shard: ShardIndex(0) }),
         catalog: &Catalog { head, snapshots, ..Default::default() },
         budget: &mut JobBudget::new(&CopyBudget::default()),
+        fetch_paths: &mut FetchPaths::default(),
         copy_version_count: 4,
         unreadable_timeout: Duration::ZERO,
         restorations: &mut Vec::new(),
