@@ -1,12 +1,14 @@
 //! The file on tmpfs that backs a disk's staging ring. It is beside the disk's witnesses.
 //!
-//! It grows and shrinks at its end, by chunks that are mapped separately.
+//! It grows and shrinks at its end, by chunks that are mapped separately. That work yields its core after each
+//! step, because a thread that wakes there would otherwise wait for the next tick. See `journal/large-volumes.md`.
 
 #![allow(unsafe_code)]
 
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
+use std::thread::yield_now;
 
 use memmap2::{MmapMut, MmapOptions};
 use pipevol_files::{DirectoryHandle, InodeId};
@@ -20,8 +22,9 @@ pub(super) const STAGING_FILE_NAME: &str = "staging";
 /// With less, a disk counts as having no ring. Only a witness makes a ring give up these bytes.
 pub(super) const MIN_STAGING_BYTES: u64 = 8 << 20;
 /// Bounds the time of one call of [`StagingFile::resize_file`].
-const MAX_RESIZE_CHUNKS: usize = 32;
-static ZEROS: [u8; 64 << 10] = [0; _];
+const MAX_RESIZE_CHUNKS: usize = 8;
+/// One step of growth, which takes about 100 µs.
+static ZEROS: [u8; 256 << 10] = [0; _];
 
 /// The caller of each function must hold the lock of `directory`.
 pub(super) struct StagingFile {
@@ -78,15 +81,19 @@ impl StagingFile {
             } else if chunk_count == target_count || !self.release_chunk()? {
                 return Ok(false);
             }
+            yield_now();
         }
         Ok(true)
     }
 
     /// The first use of a page can be slow. In `mmap` it would hold a lock for which the event loops' allocations wait.
     fn create_chunk(&self, index: usize) -> io::Result<MmapMut> {
-        allocate_chunk(&self.file, index)?;
         for offset in (to_bytes(index)..to_bytes(index + 1)).step_by(ZEROS.len()) {
-            self.file.write_all_at(&ZEROS, offset)?;
+            if let Err(error) = self.file.write_all_at(&ZEROS, offset) {
+                self.file.set_len(to_bytes(index))?;
+                return Err(error);
+            }
+            yield_now();
         }
         map_chunk(&self.file, index)
     }

@@ -13,6 +13,8 @@ const SUSTAINED_WINDOW: Duration = Duration::from_secs(25);
 const BURST_BYTES: u64 = 1 << 30;
 /// The ring keeps the size for its highest load for one to two of these.
 const PEAK_PERIOD: Duration = Duration::from_secs(15);
+/// The ring shrinks only by more than this fraction, so that the variations of a steady load unmap no memory.
+const MIN_SHRINK_DIVISOR: u64 = 4;
 
 pub struct RingSizer {
     /// The times and totals of the calls in the last [`SUSTAINED_WINDOW`], and of the one before them.
@@ -20,11 +22,12 @@ pub struct RingSizer {
     /// Of the previous and the current period.
     peak_bytes: [u64; 2],
     period_end: Instant,
+    size_bytes: u64,
 }
 
 impl RingSizer {
     pub fn new(now: Instant) -> Self {
-        Self { samples: [(now, 0)].into(), peak_bytes: [0; 2], period_end: now }
+        Self { samples: [(now, 0)].into(), peak_bytes: [0; 2], period_end: now, size_bytes: 0 }
     }
 
     /// Returns the size for the load. `staged_bytes` is [`super::StagingRing::get_staged_bytes`].
@@ -42,7 +45,12 @@ impl RingSizer {
         let sustained_bytes = (staged_bytes - self.samples[0].1) / window_count;
         let load_bytes = recent_bytes.min(sustained_bytes.max(BURST_BYTES));
         self.peak_bytes[1] = self.peak_bytes[1].max(load_bytes);
-        self.peak_bytes[0].max(self.peak_bytes[1])
+        let needed_bytes = self.peak_bytes[0].max(self.peak_bytes[1]);
+        let min_kept_bytes = self.size_bytes - self.size_bytes / MIN_SHRINK_DIVISOR;
+        if !(min_kept_bytes..self.size_bytes).contains(&needed_bytes) {
+            self.size_bytes = needed_bytes;
+        }
+        self.size_bytes
     }
 }
 
@@ -61,6 +69,21 @@ mod tests {
         assert_eq!(sizes[..3], [25, 50, 75]);
         assert!(sizes[9..140].iter().all(|size| *size == 250), "{sizes:?}");
         assert_eq!(sizes.last(), Some(&0));
+    }
+
+    #[test]
+    fn size_is_kept_until_the_load_has_fallen_by_a_quarter() {
+        let (mut now, mut staged_bytes) = (Instant::now(), 0);
+        let mut sizer = RingSizer::new(now);
+        // Each load lasts a minute, and is given for 250 ms.
+        let sizes = [100, 80, 70].map(|step_bytes| {
+            let sizes = (0..240).map(|_| {
+                (now, staged_bytes) = (now + Duration::from_millis(250), staged_bytes + step_bytes);
+                sizer.compute_size_bytes(now, staged_bytes)
+            });
+            sizes.reduce(|_, size| size)
+        });
+        assert_eq!(sizes, [1000, 1000, 700].map(Some));
     }
 
     #[test]
