@@ -20,6 +20,7 @@ use crate::maintenance::request_checkpoint;
 use crate::manifest::read_manifest;
 use crate::slot::{SLOT_BYTES, build_file_id};
 use crate::space::release::observe_files;
+use crate::space::reserve::restore_slot_reserve;
 use crate::superblock::{SUPERBLOCK_FILES, StoreStatus, Superblock, clear_directory};
 use crate::{Result, StoreOptions, WitnessId};
 
@@ -53,6 +54,7 @@ pub async fn open_store(context: &Context, options: StoreOptions) -> Result<()> 
         context.log.borrow_mut().checksum = log_checksum;
         Superblock { log_checksum, ..Superblock::default() }
     });
+    restore_slot_reserve(context);
     context.metadata_files.borrow_mut().extend_files(SUPERBLOCK_FILES, 1);
     if outcome.is_rolled_back {
         // The next record would hide the gap from a later recovery.

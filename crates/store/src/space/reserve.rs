@@ -48,12 +48,23 @@ pub fn count_recent_blocks(context: &Context) -> u64 {
 
 /// The recent blocks, as far as the disk has space to spare for as many again.
 pub fn count_lookahead_slots(context: &Context) -> u64 {
+    count_recent_blocks(context).min(count_max_lookahead_slots(context))
+}
+
+fn count_max_lookahead_slots(context: &Context) -> u64 {
     let free_count = context.space.borrow().count_spare_bytes(&context.tuning) / SLOT_BYTES;
     let data_count = context.contents.borrow().indexed_blocks;
-    count_recent_blocks(context)
-        .min(data_count / DATA_DIVISOR)
+    (data_count / DATA_DIVISOR)
         .min(free_count / FREE_SPACE_DIVISOR)
         .min(context.tuning.max_lookahead_slots)
+}
+
+/// For a store that has just opened. As spare slots, the space that it had allocated ahead would take the next
+/// writes or be released, while the store allocated as much again.
+pub fn restore_slot_reserve(context: &Context) {
+    // The allocations exceed the lookahead, and have reduced the free space on which it depends.
+    let max_count = 2 * count_max_lookahead_slots(context);
+    context.slots.borrow_mut().restore_reserve(max_count, &context.tuning);
 }
 
 /// Returns the number of slots to keep allocated, if a check is due.

@@ -290,6 +290,25 @@ impl SlotAllocator {
         self.set_shared(number, info.link_count > 1);
     }
 
+    /// Takes long free ends of segments, of at most `max_count` slots together, for space that is allocated ahead.
+    pub fn restore_reserve(&mut self, mut max_count: u64, tuning: &StoreTuning) {
+        for number in 0..self.segments.len() {
+            let segment = &mut self.segments[number];
+            let busy_end = segment.get_busy_end();
+            let free_count = u64::from(segment.length - busy_end);
+            if (tuning.max_reserve_slots..=max_count).contains(&free_count)
+                && segment.get_hole_count() == 0
+                && !segment.is_shared
+            {
+                tracing::debug!("reopened store keeps space that is allocated ahead");
+                max_count -= free_count;
+                (segment.reserved_end, segment.length) = (segment.length, busy_end);
+                self.file_count -= usize::from(busy_end == 0);
+                self.set_resident_count(number, busy_end);
+            }
+        }
+    }
+
     pub fn set_shared(&mut self, number: usize, is_shared: bool) {
         let segment = &mut self.segments[number];
         self.shared_count -= segment.count_shared_slots();

@@ -316,8 +316,8 @@ fn overwrite_steadily(driver: &mut Driver) -> u64 {
     driver.io_counts[FileKind::Segment as usize].release_count
 }
 
-#[test]
-fn busy_store_shrinks_after_a_stall_and_then_releases_nothing() {
+/// A store of 64 MiB with the proportions of a large one, on a disk with much free space.
+fn open_scaled_store() -> Driver {
     let tuning = StoreTuning {
         spare_slots: 512,
         min_segment_slots: 512,
@@ -327,6 +327,25 @@ fn busy_store_shrinks_after_a_stall_and_then_releases_nothing() {
     };
     let mut driver = open_filled(64 * MIB, build_options(tuning, 256 * MIB));
     driver.set_available_bytes(100 * GIB);
+    driver
+}
+
+#[test]
+fn reopened_store_keeps_the_space_that_it_had_allocated_ahead() {
+    let mut driver = open_scaled_store();
+    (0..3).for_each(|_| _ = overwrite_steadily(&mut driver));
+    let used_bytes = driver.disk.get_used_bytes();
+    let mut driver = reopen_store(driver, 256 * MIB);
+    assert_eq!(overwrite_steadily(&mut driver), 0);
+    assert!(driver.peak_used_bytes <= used_bytes + 2 * MIB, "{}", driver.peak_used_bytes);
+    let mut driver = reopen_store(driver, 256 * MIB);
+    driver.wait_until_idle();
+    assert!(driver.disk.get_used_bytes() <= 81 * MIB, "{}", driver.disk.get_used_bytes());
+}
+
+#[test]
+fn busy_store_shrinks_after_a_stall_and_then_releases_nothing() {
+    let mut driver = open_scaled_store();
     driver.is_stalled = |operation| matches!(operation, DiskOperation::Sync { .. });
     overwrite_steadily(&mut driver);
     driver.is_stalled = |_| false;
