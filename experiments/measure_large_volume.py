@@ -5,9 +5,10 @@ The cluster stays in --data-directory, so later runs reuse the aged volume, also
 or cache size. Delete that directory, and --disk-directory, afterwards. See journal/large-volumes.md.
 
 Three copies on tmpfs, with 85 GiB of memory:
-    measure_large_volume.py --size 20G --rate 256000 --duration 600 --index-cache-mib 2.5
-Two copies, one on ext4:
-    measure_large_volume.py --size 50GB --replicas 2 --disk-directory /var/tmp/large-volume
+    measure_large_volume.py --size 20G --rate 256000 --index-cache-mib 2.5 --warmup 30 --duration 600
+Two copies, one on ext4, with 70 GiB of memory and as much disk space:
+    measure_large_volume.py --size 50GB --replicas 2 --index-cache-mib 6 --aging 0.5 \\
+        --disk-directory /var/tmp/large-volume
 """
 
 import argparse
@@ -50,6 +51,9 @@ class Cluster:
     def stop(self) -> None:
         self.run_command(f"down --data-dir {self.directory}")
 
+    def show_volume(self) -> dict[str, Any]:
+        return dict(json.loads(self.run_command("volume show main --json")))
+
     def get_bench_arguments(self) -> str:
         uri = self.run_command("volume attach main")
         return f"bench {uri} --yes --json --size {self.options.size} --data-seed 7"
@@ -64,7 +68,7 @@ class Cluster:
             self.start()
         flags = f"--size {self.options.size} --replicas {self.options.replicas}"
         self.run_command(f"volume create main {flags} {self.options.create}")
-        block_count = json.loads(self.run_command("volume show main --json"))["size_bytes"] // 4096
+        block_count = self.show_volume()["size_bytes"] // 4096
         bench, started_at = self.get_bench_arguments(), time.time()
         self.run_command(f"{bench} --warmup 0s --duration 1ms")
         filled_at, write_count = time.time(), 0
@@ -74,6 +78,7 @@ class Cluster:
             write_count += report["write"]["count"]
         aging_rate = write_count / (time.time() - filled_at)
         print(f"filled in {filled_at - started_at:.0f} s, aged at {aging_rate / 1000:.0f}k/s")
+        self.wait_until_healthy()
         self.stop()
 
     def set_index_cache_size(self) -> None:
@@ -85,7 +90,7 @@ class Cluster:
 
     def wait_until_healthy(self) -> None:
         deadline = time.time() + 300
-        while json.loads(self.run_command("volume show main --json"))["state"] != "healthy":
+        while self.show_volume()["state"] != "healthy":
             if time.time() > deadline:
                 raise TimeoutError("volume main is not healthy after 300 s")
             time.sleep(0.2)
@@ -146,10 +151,13 @@ def print_report(report: dict[str, Any], samples: list[dict[str, float]]) -> Non
     by_second = sorted(compute_p99_ms([histogram]) for histogram in seconds)
     quartiles = (by_second[(len(by_second) - 1) * index // 4] for index in range(5))
     print("quartiles of each second's p99:", *map(format_number, quartiles))
+    slow_count = sum(p99_ms >= 2 for p99_ms in by_second)
+    print(f"seconds with a p99 of 2 ms or more: {slow_count} of {len(by_second)}")
 
 
 def run_trial(cluster: Cluster, options: argparse.Namespace) -> None:
     cluster.wait_until_healthy()
+    initial_eviction_count = cluster.show_volume()["eviction_count"]
     nodes = json.loads(cluster.run_command("node list --json"))
     pids = {node["name"]: node["pid"] for node in nodes if node["role"] != "manager"}
     for name in (name for name in pids if name.startswith("replica")):
@@ -174,10 +182,12 @@ def run_trial(cluster: Cluster, options: argparse.Namespace) -> None:
         raise RuntimeError(f"{command} exited with {process.returncode}")
     print_report(json.loads(output), samples)
     cluster.run_command(f"{bench} --workload read --warmup 0s --duration 500ms")
-    volume = json.loads(cluster.run_command("volume show main --json"))
+    volume = cluster.show_volume()
     files = (cluster.directory / "nodes/replica-1/data/volumes").rglob("*")
     space_ratio = sum(path.stat().st_blocks * 512 for path in files) / volume["size_bytes"]
-    print(f"evictions so far {volume['eviction_count']}; replica-1's space {space_ratio:.2f}")
+    eviction_count = volume["eviction_count"] - initial_eviction_count
+    print(f"evictions {eviction_count}, and {initial_eviction_count} before", end="; ")
+    print(f"replica-1's space {space_ratio:.2f}")
 
 
 def main() -> None:

@@ -5,6 +5,7 @@ Each case is a set of `fault set` arguments, separated by `;`, and runs on the s
 data on tmpfs, except replica-1 with --disk-directory. Reads check the data after each case.
 """
 import argparse
+import itertools
 import json
 import os
 import shutil
@@ -12,10 +13,12 @@ import subprocess
 import tempfile
 import time
 from pathlib import Path
+from typing import Any
 
 from measure_large_volume import compute_p99_ms, format_number
 
 SAMPLE_INTERVAL_S = 1
+PROBE_MIB_S = 313
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("--binary", default="target/release/pipevol")
 parser.add_argument("--disk-directory")
@@ -28,6 +31,7 @@ parser.add_argument("--case", action="append")
 parser.add_argument("--fault-duration", type=int, help="seconds after which a case's faults end")
 parser.add_argument("--timeline", action="store_true", help="print each second's write p99 and the device's work")
 parser.add_argument("--stages", action="store_true", help="print the p99 and maximum of slow stages every 10 s")
+parser.add_argument("--probe", action="store_true", help="run fio on the disk after each case, for as long")
 parser.add_argument("--command", help="a shell command to run after each case, in the cluster's directory")
 options = parser.parse_args()
 directory = Path(tempfile.mkdtemp(prefix="slow-disk", dir="/dev/shm"))
@@ -62,7 +66,34 @@ def read_resident_mib(pid: int) -> int:
     return int(Path(f"/proc/{pid}/statm").read_text().split()[1]) // 256
 
 
+def show_volume() -> dict[str, Any]:
+    return dict(json.loads(run_command("volume show main --json")))
+
+
+def run_probe(probe_directory: Path) -> None:
+    """Writes the main job's bytes in runs of 20 KiB beside 500 synced writes/s, and prints the largest backlog."""
+    data = f"--filename=probe --size={2 * options.size_gib}G --direct=1 --ioengine=io_uring"
+    timed = f"--time_based --runtime={options.duration} --log_avg_msec=1000"
+    sync = "--name=sync --size=64M --direct=1 --overwrite=1 --rw=write --bs=8k --fdatasync=1 --rate_iops=500"
+    runs = f"--name=runs {data} --rw=write:4k --bs=20k --iodepth=64 --rate={PROBE_MIB_S}m --write_bw_log=runs"
+    fill = [] if (probe_directory / "probe").exists() else [f"--name=fill {data} --rw=write --bs=1M --iodepth=16"]
+    for job in [*fill, f"{timed} {sync} {runs}"]:
+        subprocess.run(["fio", *job.split()], cwd=probe_directory, check=True, capture_output=True)
+    lines = (probe_directory / "runs_bw.2.log").read_text().splitlines()
+    deficits_s = (1 - int(line.split(",")[1]) / 1024 / PROBE_MIB_S for line in lines)
+    backlogs_s = itertools.accumulate(deficits_s, lambda backlog_s, deficit_s: max(backlog_s + deficit_s, 0), initial=0.0)
+    print(f"  the probe's largest backlog: {max(backlogs_s):.2f} s", flush=True)
+
+
 def run_case(bench: str, case: str, pids: dict[str, int]) -> None:
+    # A flush ends the backlog of the earlier load, and may evict the member that has it.
+    run_command(f"{bench} --no-prefill --workload flush --queue-depth 1 --warmup 0s --duration 500ms")
+    deadline = time.monotonic() + 60
+    while (volume := show_volume())["state"] != "healthy":
+        if time.monotonic() > deadline:
+            raise TimeoutError("volume main is not healthy after 60 s")
+        time.sleep(0.2)
+    print("evictions before the case:", volume["eviction_count"])
     arguments = f"{bench} --no-prefill --warmup {options.warmup}s --duration {options.duration}s {options.load}"
     process = subprocess.Popen([options.binary, *arguments.split(), "--histogram-interval", "1s"], stdout=subprocess.PIPE,
                                stderr=subprocess.DEVNULL, env=environment)
@@ -71,7 +102,6 @@ def run_case(bench: str, case: str, pids: dict[str, int]) -> None:
     for fault in faults:
         run_command(f"fault set {fault}")
     samples, peak_mib = [], dict.fromkeys(pids, 0)
-    print("the case starts at", time.strftime("%T"))
     cpu_before, start = sum(time.clock_gettime(~pid << 3 | 2) for pid in pids.values()), time.monotonic()
     while time.monotonic() < start + options.duration - SAMPLE_INTERVAL_S:
         samples.append((time.monotonic(), sample_device()))
@@ -87,7 +117,7 @@ def run_case(bench: str, case: str, pids: dict[str, int]) -> None:
     report = json.loads(process.communicate()[0])
     for fault in faults:
         run_command(f"fault clear {fault.split()[0]}")
-    evictions = json.loads(run_command("volume show main --json"))["eviction_count"]
+    evictions = show_volume()["eviction_count"] - volume["eviction_count"]
     run_command(f"{bench} --no-prefill --read-percent 100 --warmup 0s --duration 500ms")
     latencies = "; ".join(f"{kind} " + "/".join(f"{report[kind][key + '_ms']:.2f}" for key in ("p50", "p99", "p999", "max"))
                           for kind in ("write", "flush") if report[kind])
@@ -116,10 +146,11 @@ try:
     while written_blocks < 1.5 * options.size_gib * 2**18:
         aging = json.loads(run_command(f"{bench_command} {prefill} --warmup 0s --duration 3s --queue-depth 512 --connections 2"))
         written_blocks, prefill = written_blocks + aging["write"]["count"], "--no-prefill"
-    print("evictions while the volume was aged:", json.loads(run_command("volume show main --json"))["eviction_count"])
     node_pids = {node["name"]: node["pid"] for node in json.loads(run_command("node list --json")) if node["role"] != "manager"}
     for fault_case in options.case or ["replica-1 --flush-stall 50ms"]:
         run_case(bench_command, fault_case, node_pids)
+        if options.probe and disk_directory:
+            run_probe(disk_directory)
 finally:
     subprocess.run([options.binary, "down", "--data-dir", directory], capture_output=True, check=False)
     for path in filter(None, (directory, disk_directory)):
