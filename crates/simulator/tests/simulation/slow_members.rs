@@ -599,10 +599,15 @@ fn learner_whose_own_disk_almost_keeps_up_pauses_no_write() -> CheckResult {
     let faults = DiskFaults { stalls_syncs: true, ..Default::default() };
     simulation.cluster.set_disk_faults(SLOW_NODE, faults);
     run_load(&mut simulation, 1500 * MILLISECOND)?;
-    // Each write has 16 blocks of data and 2 of logs, so the disk completes 82% of them.
-    let faults = DiskFaults { block_write_interval: 68 * MICROSECOND, ..Default::default() };
-    simulation.cluster.set_disk_faults(SLOW_NODE, faults);
-    let max_outstanding_count = run_steady_writes(&mut simulation, 3 * SECOND)?;
+    // Each write has 16 blocks of data and 2 of logs. The disk completes half of them, and then 90%.
+    let mut max_outstanding_count = 0;
+    for (interval_us, duration) in [(111, SECOND), (62, 2 * SECOND)] {
+        let block_write_interval = interval_us * MICROSECOND;
+        let faults = DiskFaults { block_write_interval, ..Default::default() };
+        simulation.cluster.set_disk_faults(SLOW_NODE, faults);
+        max_outstanding_count =
+            max_outstanding_count.max(run_steady_writes(&mut simulation, duration)?);
+    }
     assert_members(&simulation, &REPLICAS[1..]);
     // A pause lasts 100 ms.
     assert!(max_outstanding_count < 75, "{max_outstanding_count} writes were in flight");
