@@ -20,7 +20,7 @@ use smallvec::SmallVec;
 
 use super::chunk::Context;
 use super::fetch_paths::send_fetch;
-use super::job_budget::{BlockShare, DataPath, PIPELINE_DEPTH};
+use super::job_budget::{BlockShare, DataPath, FETCH_ROUND_TRIP_COUNT, PIPELINE_DEPTH};
 use super::loss_guard::{LossGuard, Restoration};
 use super::replica_set::{QueryKey, QueryOutcome};
 use super::scan::Differences;
@@ -282,16 +282,17 @@ impl Copying {
         let source_share = sources.last().map_or(target_share, |(_, share)| *share);
         let is_fetched =
             sources.last().is_some_and(|(link, _)| context.fetch_paths.is_usable(*link));
-        if source_share.free_block_count == 0
-            || (is_fetched
-                && (context.request_share(self.target, DataPath::Link).free_block_count == 0
-                    || !context.fetch_paths.pacer.permits_fetch(context.now)))
-        {
+        let Context { now, replicas, budget, fetch_paths, .. } = context;
+        let mut permits_fetch = || {
+            budget.permits_fetch(*now, replicas, self.target)
+                && fetch_paths.pacer.permits_fetch(*now)
+        };
+        if source_share.free_block_count == 0 || (is_fetched && !permits_fetch()) {
             return None;
         }
         context.budget.batch_count += 1;
-        // A fetch takes two round trips. Larger transfers would hold up the tenants while the link is half idle.
-        let transfer_count = PIPELINE_DEPTH * if is_fetched { 2 } else { 1 };
+        // Larger fetches would delay the tenants while the link is half idle.
+        let transfer_count = PIPELINE_DEPTH * if is_fetched { FETCH_ROUND_TRIP_COUNT } else { 1 };
         let version_count = (source_share.get_transfer_block_count(PIPELINE_DEPTH))
             .min(target_share.get_transfer_block_count(transfer_count))
             .min(context.copy_version_count as u64);

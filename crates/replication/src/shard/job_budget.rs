@@ -14,6 +14,9 @@ const MIN_TRANSFER_BLOCK_COUNT: u64 = 4;
 /// A share is divided into this many transfers, so that their stages overlap.
 pub(super) const PIPELINE_DEPTH: u64 = 4;
 
+/// A fetch is in flight for this many round trips: from the controller to the target, and from there to the source.
+pub(super) const FETCH_ROUND_TRIP_COUNT: u64 = 2;
+
 /// A scan of fewer blocks costs more in messages and index reads than in data. A job with a smaller share pauses
 /// between its scans instead, so the jobs of a disk take turns.
 const MIN_SCAN_BLOCK_COUNT: u64 = 32;
@@ -163,6 +166,16 @@ impl JobBudget {
 
     pub fn release_idle_shares(&mut self) {
         self.account.release_idle_shares();
+    }
+
+    /// Whether the job may start a fetch to the replica on `target`. A window at its floor holds one transfer for
+    /// each job, so the job may always have one for each round trip.
+    pub fn permits_fetch(&mut self, now: Instant, replicas: &ReplicaSet, target: LinkId) -> bool {
+        let resources = list_resources(replicas, target, DataPath::Link);
+        let fetches = self.charges.iter().filter(|charge| charge.resources == resources);
+        let fetch_count = fetches.count() as u64;
+        self.request_share(now, replicas, target, DataPath::Link).free_block_count > 0
+            || fetch_count < FETCH_ROUND_TRIP_COUNT
     }
 
     /// Whether a link's window needs pings to measure its queue.
