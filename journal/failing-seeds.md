@@ -29,9 +29,9 @@ commit; a later commit may give the seed another schedule. Models diagnosed them
 | A working copy of the same time | 3,000 | 1 | A false report (955085386563). The checker let a client that had migrated follow a forced attach to another host. It now ends there, like any client of a Unix socket. This appeared once the simulated hosts had distinct boot ids. |
 | A working copy near 4bca34b4 | 24,778 from 1084241236356 | 0 | |
 | a7c02440 | 7,004 from 171677136344 | 0 | |
-| 6e04b119 | 200,000 from 456263534600 | 8 | [Eight seeds](#the-seeds-of-6e04b119), of which two are false reports |
+| 6e04b119 | 200,000 from 456263534600 | 8 | [Eight seeds](#the-seeds-of-6e04b119), of which three are false reports |
 
-Two open bugs can still fail a seed: that unreadable write, if a controller also restarts, and the two members with damaged last writes. So can the false report that follows.
+Two open bugs can still fail a seed: [what remains](bugs/damaged-write-after-recovery.md#what-remains) of that unreadable write, and the two members with damaged last writes.
 The replays of the six seeds of 643f3c7 and d259a13 show each cause, so none of those verdicts is only probable.
 
 ## An assignment that outlasts its fault
@@ -39,7 +39,10 @@ The replays of the six seeds of 643f3c7 and d259a13 show each cause, so none of 
 In seed 540242705848, a fault of 0.2 s delayed the manager's assignments to the controller by 8.45 s, and later ones queued behind them. The only member
 meanwhile restarted at another address. The controller dialed the old one until a write timed out, 4.7 s after that restart. The completion checker extends a
 fault until its delayed network messages and disk requests are due, but omits these assignments, so the report is false. In a trial that counted them, the assignment arrived
-0.12 s after the timeout, the member resumed 36 ms later, and the seed passed. The checker is unchanged.
+0.12 s after the timeout, the member resumed 36 ms later, and the seed passed.
+
+Seed 456263555534 was the same, so the fault now lasts until its last delayed assignment is due, and then has the usual 3 s. An assignment without an injected delay extends nothing.
+`delayed_assignment_excuses_a_timeout_only_until_it_has_arrived_and_settled` checks both bounds. Delivering the assignments at the fault's end would have needed no change of the rule, but would have removed the longest delays from the seeds.
 
 ## An acceptance after the deadline
 
@@ -114,11 +117,11 @@ group's snapshot. A first fix read the id from the metadata instead, but under t
 
 | Seed | Violation | Cause | Outcome |
 |---|---|---|---|
-| 456263540158 | The volumes never settle | A volume with four lost replicas [is not rebuilt on a slow node](bugs/slow-disk-replica-is-dropped.md). | Open |
-| 456263555534 | A timeout | [An assignment that outlasts its fault](#an-assignment-that-outlasts-its-fault), by the trace. During a migration, a write waited for the next write generation, and a fault delayed the assignments by 9.65 s. | A false report. The checker is unchanged. |
+| 456263540158 | The volumes never settle | A volume with four lost replicas [is not rebuilt on a slow node](bugs/slow-disk-replica-is-dropped.md). | Fixed |
+| 456263555534 | A timeout | [An assignment that outlasts its fault](#an-assignment-that-outlasts-its-fault), by the trace. During a migration, a write waited for the next write generation, and a fault delayed the assignments by 9.65 s. | A false report. It passes with the same faults since the checker counts that delay. |
 | 456263564873 | A diff lists an unchanged block | That is allowed for a block that was written twice with the same bytes. In an encrypted seed, the checker counted those writes by their plaintext, and found none. | Fixed in the checker |
-| 456263728089 | The same | It was not replayed. | Unconfirmed |
+| 456263728089 | The same | It passes on f9d8bb59, which has that fix of the checker and the same data path. | Fixed in the checker |
 | 456263596700 | The volume waits for a salvage | The [two members with damaged last writes](bugs/protected-members-block-takeover.md#what-remains) | Open, as before |
-| 456263665189 | An unexplained `EIO` | A [damaged write after repeated crashes and a recovery](bugs/damaged-write-after-recovery.md#after-repeated-crashes) | Open. It loses that block. |
-| 456263694080 | An unexplained `EIO` | Perhaps the same. Its outline matches, but two replicas also lost power and a segment, and its write was not traced. | Open |
-| 456263676511 | A snapshot does not exist | The controller crashed as its last commit for a snapshot group was stored, and older metadata was restored 0.4 s later. The recovery listed no loss, and one volume's snapshot was then not found by its name. | Open. The store still had it, and no deletion followed. It is probably listed as `recovered-ID`, which was not confirmed. |
+| 456263665189 | An unexplained `EIO` | A [damaged write after repeated crashes and a recovery](bugs/damaged-write-after-recovery.md#after-repeated-crashes) | Fixed. The lost mark replaced a hole, not data. |
+| 456263694080 | An unexplained `EIO` | The same symptom with another cause: the two members with the write had lost power. | Fixed |
+| 456263676511 | A snapshot does not exist | The controller crashed as its last commit for a snapshot group was stored, and older metadata was restored 0.4 s later. The recovery listed no loss, and one volume's snapshot was then not found by its name. | [Fixed](bugs/group-snapshot-loses-name.md) |

@@ -52,7 +52,7 @@ The model's large suite passes with the barrier, and its largest case has 30.7 m
 The read still failed if a third member had lost power, as in seeds 987381365862 of 3baa031 and 525453230784 of f90d4597, whose replay shows it. This entry said that `EIO` was the only safe answer, because that member may have been the only one
 left, and an old image of its disk looks like its power loss. That asked for more than the guarantees give: if it was the only member and is an old image across a reboot, every other block returns old data anyway.
 
-**Fix.** The takeover computes a bound on the flushed writes of each shard. Under the recovered healthy set, each member with a proof has them all, so the lowest of those ranks is a bound. A later healthy set can consist only of members without a proof,
+**A first fix, since [revised](#after-repeated-crashes).** The takeover computes a bound on the flushed writes of each shard. Under the recovered healthy set, each member with a proof has them all, so the lowest of those ranks is a bound. A later healthy set can consist only of members without a proof,
 and the highest of those has kept its flushed writes. A member that reaches both may replace a source with an unreadable block. The export still fails, since unflushed writes may be lost. There is no bound if a member is rolled back, empty or
 below its watermark, or if another replica may have joined.
 
@@ -60,18 +60,48 @@ The takeover keeps the bound in memory, because its own reconciliation replaces 
 as a proof against the other members too.
 
 **Tests.** `takeover_after_a_recovery_and_a_power_loss_discards_a_damaged_unacknowledged_write` was an expected failure. It now also compares the block, and fails without the bound. Seed 525453230784 passes.
-`flush_bound_covers_each_member_that_may_have_served_alone` has the cases without a bound. The model has no damaged blocks, so it does not check this rule.
-
-## What remains
-
-The read still fails if the controller also restarts during that takeover, or if 0.5.0 served the last epoch. No data is overwritten: a member that has an older version of the block is evicted and kept.
-`second_takeover_after_a_recovery_and_a_power_loss_discards_a_damaged_unacknowledged_write` is expected to fail.
+The model did not check this rule.
 
 ## After repeated crashes
 
-Seed 456263665189 of 6e04b119 reaches the same `EIO` without a power loss. Controllers and replicas crash three times within 2 s, once during a takeover. A bit then flips on one member, in the block of a write that was never acknowledged, and older metadata is restored.
-The first takeover drops that source, as it should, but cannot commit in recovery mode. The takeover after `metadata recover` keeps the source, and writes a lost mark over the other member's previous version.
+Two seeds of 6e04b119 still ended with this `EIO`, and one more case was known. They had three causes, each a gap in the proof that the recovered healthy set is current.
 
-Seed 456263694080 also ends with a lost mark on every member, after repeated crashes and a recovery. It was not traced to its write.
+| Case | Why the proof failed |
+|---|---|
+| Seed 456263665189: a takeover was interrupted before the metadata was restored | Its reconciliation had given the members a record of its own epoch. The proof accepted only a record of the epoch that last served. |
+| Seed 456263694080: the members with the write had lost power, and the one without it had not | The bound was the highest rank of a member without a proof, which is the damaged write itself. |
+| The controller restarts during the takeover after the recovery | The bound was only in its memory. |
 
-Why the second takeover decides differently is not known, and no fix was tried. `recovery_after_repeated_crashes_discards_a_damaged_unacknowledged_write` runs that seed, and is expected to fail.
+This entry said that the first seed's lost mark replaced an intact version. The replay shows otherwise: the block had never been written, and the mark replaced a hole. A mark over data is refused, and its target is evicted and kept.
+The block still read `EIO` where it should have read zeros.
+
+The second row was the real gap. A FUA write in flight could be durable before an eviction, and be acknowledged once the members merely *held* the record of that eviction. A power loss then left a flushed write without the record under which it was flushed.
+That is why a member without continuity proved nothing.
+
+**Fix.**
+
+- A write that was in flight at an eviction counts as durable only once the empty trim after the record is. Writes that were acknowledged before the eviction do not wait, so a flush still passes writes that are blocked on a full disk.
+- A member that has lost power therefore still has the record of every healthy set under which it has flushed a write. If no member has a later record, the bound is the lowest rank of a member with continuity, whatever the others have.
+- The takeover commits that bound as `flush_bounds`, so it outlasts a restart. That needs feature level 6, which `metadata recover` now restores at once, and not in the next sweep. The export still fails, since unflushed writes may be lost.
+- A record copy claims the barrier whenever its membership has no `awaited_replicas`, whichever epoch it is from. An unconfirmed recovered membership claims none, so a takeover cannot create its own proof.
+
+| Option | Why not |
+|---|---|
+| Clear `awaited_replicas` instead, together with setting `may_lack_writes` (built) | It needs no new field, and passed 14,000 seeds. But the model refuted it in 20 steps: the takeover could then leave out a member that stopped answering, and with it an acknowledged write that had survived every fault. |
+| Let every write in flight wait for the sync | It adds a sync to the stall of each eviction. Only a flush makes a promise that must outlast a power loss. |
+| Let no flush complete until the trim is durable (built) | A flush of earlier writes would wait for a write that is blocked on a full disk. |
+
+**Tests.** Each of these fails without the fix: `recovery_after_an_unfinished_takeover_discards_a_damaged_unacknowledged_write`, `recovery_discards_a_damaged_unacknowledged_write_of_a_member_that_has_lost_power`,
+`second_takeover_after_a_recovery_and_a_power_loss_discards_a_damaged_unacknowledged_write` and `write_in_flight_is_flushed_only_once_the_members_have_synced_the_record_of_the_eviction`. Seed 456263694080 passes with the same faults. The other seed has another schedule now.
+
+The model now has the bound, and checks that each current member which reaches it has every flushed write. Its large suite passes. Its flush had always synced the record, so it was stronger than the product in exactly this point, and could not have found the gap.
+
+It also gave a counterexample in 21 steps: an image from between a write and the record of the eviction, restored without a reboot, passed for a power loss. The model's witness had omitted the trim from its durable position.
+The product's has it, because the flush now waits for that sync, so the image opens as rolled back. `recovery_lists_a_loss_for_an_image_that_lacks_only_the_record_of_an_eviction` runs those steps on the product.
+
+**Cost.** An eviction with writes in flight starts one sync, for which their flushes wait. A takeover after a recovery and a power loss takes one more commit.
+
+## What remains
+
+The read still fails if 0.5.0 served the last epoch, which `takeover_after_a_recovery_serves_no_older_version_of_an_unreadable_block` shows to be necessary. It also fails if no member proves its continuity, as it
+[does without a recovery](damaged-newest-member-serves-alone.md), if a takeover had recorded a possible loss before the metadata was lost, or if a member has lost power and the cluster is below feature level 6. No data is overwritten: a member that has an older version of the block is evicted and kept.

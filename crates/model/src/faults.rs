@@ -54,10 +54,10 @@ impl Protocol {
         replica.continuity =
             if reaches_witness { Continuity::ProcessCrash } else { Continuity::Unproven };
         if is_reboot {
-            replica.witness = Default::default();
+            (replica.witness, replica.witness_barrier_count) = Default::default();
         }
         // No write of an image counts if the image is below its witness.
-        let is_rolled_back = !disk.content.reaches(replica.witness);
+        let is_rolled_back = !Replica { held: disk, ..*replica }.reaches_witness();
         let kept = if is_rolled_back { Set::default() } else { disk.content.list_writes() };
         let lost = replica.held.content.list_writes() - kept;
         replica.held = disk;
@@ -82,8 +82,9 @@ fn permit_losses(state: &mut State, record: Record, lost: Set) {
     let (mut surviving, mut can_serve) = (Set::default(), true);
     for (shard, watermark) in record.watermarks.into_iter().enumerate() {
         let current = record.members.filter(|index| {
-            let Replica { held, witness, .. } = state.replicas[index];
-            held.content.positions[shard] >= watermark.max(witness[shard])
+            let replica = &state.replicas[index];
+            replica.held.content.positions[shard] >= watermark
+                && replica.reaches_shard_witness(shard)
         });
         can_serve &= !current.is_empty();
         let writes = current.iter().map(|index| state.replicas[index].held.content.writes[shard]);
@@ -93,8 +94,7 @@ fn permit_losses(state: &mut State, record: Record, lost: Set) {
     // A takeover may leave out a member that is rolled back in any shard.
     let replicas = record.members.iter().map(|index| state.replicas[index]);
     let whole = replicas.filter(|replica| {
-        replica.held.content.reaches(replica.witness)
-            && replica.held.content.reaches(record.watermarks)
+        replica.reaches_witness() && replica.held.content.reaches(record.watermarks)
     });
     let held = whole.fold(Set::default(), |all, replica| all | replica.held.content.list_writes());
     state.losable = state.losable | (lost - held);

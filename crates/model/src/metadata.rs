@@ -22,6 +22,8 @@ pub struct Record {
     pub watermarks: Positions,
     /// The replicas that the first takeover after a recovery must reach.
     pub awaited: Set,
+    /// A current member at these positions has every flushed write.
+    pub flush_bounds: Option<Positions>,
     /// The members may lack acknowledged writes, whatever their continuity.
     pub may_lack_writes: bool,
     /// The last controller that served has stopped cleanly, so the client has no unsynced write.
@@ -160,8 +162,7 @@ impl Protocol {
         };
         let holders = reported.filter(|index| state.replicas[index].held.fence > Epoch::default());
         let holders = holders.filter(|index| {
-            let replica = &state.replicas[index];
-            replica.held.content.reaches(replica.witness)
+            state.replicas[index].reaches_witness()
                 || self.has_weakness(Weakness::RecoveryTrustsRolledBackReplica)
         });
         let placed = match self.has_weakness(Weakness::RecoveryIgnoresEmptyReplica) {
@@ -175,7 +176,7 @@ impl Protocol {
         // The commit with which a later epoch began to serve may have reached no disk.
         newest.is_synced &= last_epoch == newest.watermarks[0].epoch
             || self.has_weakness(Weakness::RecoveryTrustsCleanStop);
-        newest.members = newest.members & holders;
+        (newest.members, newest.flush_bounds) = (newest.members & holders, None);
         newest.awaited = match self.weakness {
             Some(Weakness::TrustsRewrittenMembers) => Set::default(),
             Some(Weakness::AwaitsOnlyKnownMembers) => newest.members,

@@ -2,7 +2,7 @@
 
 use stateright::Property;
 
-use crate::content::{Content, MAX_SHARD_COUNT};
+use crate::content::{Content, MAX_SHARD_COUNT, Positions};
 use crate::controller::Controller;
 use crate::metadata::Mode;
 use crate::set::Set;
@@ -86,13 +86,25 @@ fn are_flushes_durable(state: &State) -> bool {
             omitted_shards.fold(Set::default(), |all, shard| all | state.shard_writes[shard]);
         content.list_writes().includes(state.flushed - omitted)
     };
-    let mut members = record.members.iter().map(|index| state.replicas[index]);
-    state.metadata.mode != Mode::Current
-        || !record.awaited.is_empty()
-        || members.all(|replica| {
+    let members = Vec::from_iter(record.members.iter().map(|index| state.replicas[index]));
+    let are_bounds_sufficient = |bounds: Positions| {
+        members.iter().all(|replica| {
+            (0..MAX_SHARD_COUNT).all(|shard| {
+                let Content { positions, writes } = replica.held.content;
+                positions[shard] < bounds[shard]
+                    || !replica.reaches_shard_witness(shard)
+                    || writes[shard].includes(state.flushed & state.shard_writes[shard])
+            })
+        })
+    };
+    match state.metadata.mode {
+        Mode::Current if record.awaited.is_empty() => members.iter().all(|replica| {
             replica.continuity == Continuity::Unproven
                 || has_flushed_writes(replica.durable.content)
-        })
+        }),
+        Mode::Current => record.flush_bounds.is_none_or(are_bounds_sufficient),
+        Mode::RolledBack | Mode::Recovering => true,
+    }
 }
 
 fn are_reads_current(protocol: &Protocol, state: &State) -> bool {

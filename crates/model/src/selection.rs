@@ -89,15 +89,22 @@ impl<'a> Selector<'a> {
         (is_proven, proven_ranks)
     }
 
-    /// Whether the members of a recovered record prove that no write was acknowledged without one of them.
-    pub fn is_recovered_set_current(&self) -> bool {
-        let Record { members, watermarks, may_lack_writes, .. } = self.owner.record;
-        let has_served_record =
-            |index: usize| self.state.replicas[index].held.record_copy.epoch == watermarks[0].epoch;
-        !may_lack_writes
+    /// Present if the members of a recovered record prove that no write was flushed without one of them.
+    pub fn list_flush_bounds(&self) -> Option<Positions> {
+        let Record { members, may_lack_writes, .. } = self.owner.record;
+        let has_confirmed_record =
+            |index: usize| self.state.replicas[index].held.record_copy.awaited.is_empty();
+        let is_proven = !may_lack_writes
             && !self.state.has_previous_release
-            && self.have_continuity(members)
-            && members.iter().all(has_served_record)
+            && !self.has_unproven_successor(members)
+            && self.iter_shards().all(|shard| self.list_current(shard).includes(members))
+            && members.iter().all(has_confirmed_record);
+        self.list_proven_ranks().filter(|_| is_proven)
+    }
+
+    /// Whether they prove the same for acknowledged writes.
+    pub fn is_recovered_set_current(&self) -> bool {
+        self.list_flush_bounds().is_some() && self.have_continuity(self.owner.record.members)
     }
 
     fn have_continuity(&self, members: Set) -> bool {
@@ -197,7 +204,7 @@ impl<'a> Selector<'a> {
             let rank = self.get_rank(index, shard);
             (rank >= self.owner.record.watermarks[shard]
                 || self.protocol.has_weakness(Weakness::IgnoresWatermark))
-                && (rank >= self.state.replicas[index].witness[shard]
+                && (self.state.replicas[index].reaches_shard_witness(shard)
                     || self.protocol.has_weakness(Weakness::IgnoresDurableWitness))
         })
     }

@@ -33,6 +33,8 @@ pub struct Replica {
     pub continuity: Continuity,
     /// The durable position in the witness.
     pub witness: Positions,
+    /// The part of that position that [`Disk::barrier_count`] adds.
+    pub witness_barrier_count: u8,
     pub image: Option<Disk>,
     /// The members' copies of the record list the replica. It is set only if the bounds allow a restore.
     pub is_placed: bool,
@@ -45,12 +47,25 @@ impl Replica {
             && self.durable.content.positions[0].epoch == self.witness[0].epoch
         {
             self.witness = self.durable.content.positions;
+            self.witness_barrier_count = self.durable.barrier_count;
         }
     }
 
     pub fn confirm_content(&mut self) {
         (self.continuity, self.witness) =
             (Continuity::Uninterrupted, self.durable.content.positions);
+        self.witness_barrier_count = self.durable.barrier_count;
+    }
+
+    /// Whether `held` is at or above the durable position in the witness.
+    pub fn reaches_shard_witness(&self, shard: usize) -> bool {
+        let (held, witness) = (self.held.content.positions[shard], self.witness[shard]);
+        held.epoch > witness.epoch
+            || (held >= witness && self.held.barrier_count >= self.witness_barrier_count)
+    }
+
+    pub fn reaches_witness(&self) -> bool {
+        (0..MAX_SHARD_COUNT).all(|shard| self.reaches_shard_witness(shard))
     }
 }
 
@@ -113,6 +128,7 @@ impl State {
             durable: disk,
             continuity: Continuity::Uninterrupted,
             witness: positions,
+            witness_barrier_count: 0,
             image: None,
             is_placed: has_record_copies,
         });

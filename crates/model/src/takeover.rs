@@ -141,6 +141,10 @@ impl Protocol {
                 owner.has_served() && self.has_weakness(Weakness::OwnerSkipsPossibleLoss);
             let may_refute = !owner.unproven_members.is_empty()
                 || self.has_weakness(Weakness::LaterEpochRefutesLoss);
+            // The product commits them separately, and uses them only beside a damaged member.
+            if !record.awaited.is_empty() && !selector.is_recovered_set_current() {
+                record.flush_bounds = record.flush_bounds.or(selector.list_flush_bounds());
+            }
             if !record.may_lack_writes && !is_proven && !skips_flag {
                 (record.may_lack_writes, owner.unproven_members) = (true, record.members);
             } else if record.may_lack_writes && is_proven && may_refute {
@@ -191,8 +195,12 @@ impl Protocol {
         let owner = &mut state.controllers[Slot::Owner as usize];
         let Controller { committed, released, .. } = *owner;
         let watermarks = committed.positions;
-        owner.record =
-            self.revise_record(Record { watermarks, awaited: Set::default(), ..owner.record });
+        owner.record = self.revise_record(Record {
+            watermarks,
+            awaited: Set::default(),
+            flush_bounds: None,
+            ..owner.record
+        });
         if !owner.has_served() {
             let Record { may_lack_writes, is_synced, is_revoked, .. } = &mut owner.record;
             *is_revoked |= *may_lack_writes

@@ -48,7 +48,7 @@ impl Membership {
             eviction_count: _, completed_intent: _, failed_intent: _, no_space_intent: _,
             lost_block_intent: _, io_error_intent: _, salvage_count: _, min_export: _,
             scrub_cursors: _, awaited_replicas: _, may_lack_writes: _, accepted_loss_epoch: _,
-            group_intent, has_only_unflushed_loss, writer, unreached_members,
+            group_intent, has_only_unflushed_loss, flush_bounds, writer, unreached_members,
         } = self;
         let writer_level =
             writer.map(|Writer { export: _, client_boot_id: _, state: _ }| FeatureLevel::V5);
@@ -62,10 +62,12 @@ impl Membership {
         });
         let group_level = group_intent.map(|_| FeatureLevel::V6);
         let loss_level = has_only_unflushed_loss.then_some(FeatureLevel::V6);
+        let bound_level = flush_bounds.first().map(|_| FeatureLevel::V6);
         member_levels
             .chain(writer_level)
             .chain(group_level)
             .chain(loss_level)
+            .chain(bound_level)
             .max()
             .unwrap_or_default()
     }

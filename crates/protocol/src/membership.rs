@@ -76,6 +76,10 @@ pub struct Membership {
     /// may be known to no node, so only their positions show which are current.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub awaited_replicas: Vec<DiskId>,
+    /// For each shard, a rank beyond which no write was flushed. Only that takeover has them, and its
+    /// reconciliation overwrites their evidence. From feature level 6 on.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub flush_bounds: Vec<Position>,
     /// The only export whose writes the controller admits.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub writer: Option<Writer>,
@@ -303,8 +307,9 @@ pub struct RecordCopy {
     /// The store received this copy as a member that `membership` removes.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_removal_notice: bool,
-    /// Its controller acknowledges no write without a removed member before the remaining members hold
-    /// the copy of that removal. Release 0.5.0 did.
+    /// No later membership has served this store's volume with it, unless the store has lost that record. The controller
+    /// acknowledges no write without a removed member before the others hold the copy of that removal, and flushes none
+    /// before they have synced it. Release 0.5.0 did both. A recovered membership that is not confirmed lacks this too.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_removal_barrier: bool,
 }

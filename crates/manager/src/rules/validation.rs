@@ -59,6 +59,8 @@ fn validate_membership(membership: &Membership, shard_count: u16) -> Result<(), 
         "source_positions must have at most one entry for each shard"
     } else if watermarks.len().max(scrub_cursors.len()) > shard_count.into() {
         "watermarks and scrub_cursors must have at most one entry for each shard"
+    } else if ![0, shard_count.into()].contains(&membership.flush_bounds.len()) {
+        "flush_bounds must be empty, or have one entry for each shard"
     } else if history.len() > MAX_HISTORY_LENGTH
         || history
             .iter()

@@ -173,6 +173,8 @@ pub struct ShardController {
     unreleased_cut: Option<Sequence>,
     /// The members hold the record of the latest removal once they hold this mutation.
     removal_barrier: Sequence,
+    /// No later mutation counts as durable until `removal_barrier` is.
+    committed_before_removal: Sequence,
     /// The catalog change of the current intent, until it is durable.
     unsynced_cut: Option<Sequence>,
     /// The id of a [`crate::exchange::Command::Sync`], and the last mutation that it covers.
@@ -224,6 +226,7 @@ impl ShardController {
             rebuild_cursors: BTreeMap::new(),
             unreleased_cut: None,
             removal_barrier: Sequence(0),
+            committed_before_removal: Sequence(0),
             unsynced_cut: None,
             commanded_sync: None,
             is_stopping: false,

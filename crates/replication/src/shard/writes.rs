@@ -188,10 +188,15 @@ impl ShardController {
 
     /// Call it before a member is removed. The mutations in flight precede the record copy of that removal
     /// on each link, so they wait for an empty trim that follows it. After a loss of the metadata, members
-    /// that lack the copy then prove that no write was acknowledged without the removed one.
+    /// that lack the copy then prove that no write was acknowledged without the removed one. Their flushes wait
+    /// for the sync of that trim, so for them the proof outlasts a power loss.
     pub(super) fn sequence_removal_barrier(&mut self) {
         if self.log.entry_count() > 0 {
+            if self.durability.durable().sequence >= self.removal_barrier {
+                self.committed_before_removal = self.log.committed_sequence();
+            }
             self.removal_barrier = self.sequence_mutation(Mutation::Trim(0..0).into());
+            self.durability.require_sync(self.removal_barrier);
         }
     }
 
@@ -219,7 +224,10 @@ impl ShardController {
         let durable = self.replicas.iter_required().map(|peer| peer.durable).min();
         let committed = self.log.committed_sequence();
         self.durability.release_mutations(self.replicas.get_redundant_sequence().min(committed));
-        let durable = durable.unwrap_or_default().min(committed);
+        let mut durable = durable.unwrap_or_default().min(committed);
+        if durable < self.removal_barrier {
+            durable = durable.min(self.committed_before_removal);
+        }
         self.durability.complete_waiters(durable, confirmed, &mut self.replicas.outbox);
     }
 

@@ -430,7 +430,7 @@ impl VolumeController {
                 membership: membership.clone(),
                 description: spec.description.clone(),
                 is_removal_notice: false,
-                has_removal_barrier: true,
+                has_removal_barrier: membership.awaited_replicas.is_empty(),
             };
             let previous_members = self.record_copy.membership.healthy_set.iter();
             let removed = previous_members.filter(|disk| !membership.healthy_set.contains(disk));

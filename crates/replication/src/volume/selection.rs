@@ -242,58 +242,37 @@ pub(super) fn has_unproven_successor(replicas: &[ObservedReplica], members: &[Di
     })
 }
 
-/// Whether `member` would hold the record of any later membership under which it has acknowledged a write.
-fn knows_last_membership(member: &ObservedReplica, watermarks: &[Position]) -> bool {
-    let is_proven = |(store, watermark): (&Option<OpenedSummary>, &Position)| {
-        store.is_some_and(|store| {
-            let [_, record_stamp] = store.known_stamps;
-            store.has_removal_barrier
-                && record_stamp.epoch == watermark.epoch
-                && store.continuity >= Continuity::ProcessCrash
-                && is_current(&store, Some(watermark))
-        })
-    };
-    member.stores.as_ref().is_some_and(|stores| stores.iter().zip(watermarks).all(is_proven))
-}
-
-/// Whether only members of a recovered `membership` can have acknowledged writes, and none has been confirmed since.
-fn can_judge_recovered_set(replicas: &[ObservedReplica], membership: &Membership) -> bool {
-    !membership.may_lack_writes
-        && !is_unwritten(&membership.watermarks)
-        && !has_unproven_successor(replicas, &membership.healthy_set)
-}
-
-/// Whether the replicas prove that the healthy set of a recovered `membership` is the last one under which a
-/// write was acknowledged. Each member of a later one would have held its record, and none has lost anything.
-pub(super) fn is_recovered_set_current(
-    replicas: &[ObservedReplica],
-    membership: &Membership,
-) -> bool {
-    let mut members = replicas.iter().filter(|replica| replica.is_member);
-    can_judge_recovered_set(replicas, membership)
-        && members.all(|member| knows_last_membership(member, &membership.watermarks))
-}
-
-/// For each shard, a rank beyond which no write was flushed under a recovered `membership` or a later one.
-///
-/// Under `membership`, each member that knows the last membership has every such write. A later healthy set can
-/// consist only of the other members, and the highest of those has kept its flushed writes through a power loss.
+/// The [`Membership::flush_bounds`] of a recovered `membership`, if the replicas prove that its healthy set is the last one
+/// under which a write was flushed. Each member of a later one would have synced its record, which a power loss does not undo.
 pub(super) fn list_flush_bounds(
     replicas: &[ObservedReplica],
     membership: &Membership,
 ) -> Option<Vec<Position>> {
+    let Membership { healthy_set, watermarks, may_lack_writes, .. } = membership;
+    let knows_last_membership = |(store, watermark): (&Option<OpenedSummary>, &Position)| {
+        store.is_some_and(|store| store.has_removal_barrier && is_current(&store, Some(watermark)))
+    };
+    let mut members = replicas.iter().filter(|replica| replica.is_member);
+    // After `may_lack_writes` is set, a takeover may have evicted a member without a proof, or confirmed one.
+    let is_proven = !may_lack_writes
+        && !is_unwritten(watermarks)
+        && !has_unproven_successor(replicas, healthy_set)
+        && members.all(|member| {
+            (member.stores.as_ref())
+                .is_some_and(|stores| stores.iter().zip(watermarks).all(knows_last_membership))
+        });
+    list_proven_ranks(replicas, watermarks).filter(|_| is_proven)
+}
+
+/// Whether the replicas prove the same for acknowledged writes, because no member has lost anything that it held.
+pub(super) fn is_recovered_set_current(
+    replicas: &[ObservedReplica],
+    membership: &Membership,
+) -> bool {
     let members = replicas.iter().filter(|replica| replica.is_member);
-    let (proven, unproven): (Vec<_>, Vec<_>) =
-        members.partition(|member| knows_last_membership(member, &membership.watermarks));
-    let bounds = membership.watermarks.iter().enumerate().map(|(index, watermark)| {
-        let get_rank = |member: &&ObservedReplica| {
-            let store = member.stores.as_ref()?[index]?;
-            is_current(&store, Some(watermark)).then_some(store.rank)
-        };
-        let proven_rank = proven.iter().filter_map(get_rank).min()?;
-        unproven.iter().try_fold(proven_rank, |bound, member| Some(bound.max(get_rank(member)?)))
-    });
-    bounds.collect::<Option<_>>().filter(|_| can_judge_recovered_set(replicas, membership))
+    let mut stores = members.flat_map(|member| member.stores.iter().flatten().flatten());
+    list_flush_bounds(replicas, membership).is_some()
+        && stores.all(|store| store.continuity >= Continuity::ProcessCrash)
 }
 
 /// For each shard, the lowest rank of a fenced member that proves its continuity. No write beyond it was
@@ -409,33 +388,38 @@ pub(super) mod tests {
     }
 
     #[test]
-    fn flush_bound_covers_each_member_that_may_have_served_alone() {
+    fn flush_bound_exists_only_if_no_member_can_have_lost_a_synced_record() {
         use Continuity::{ProcessCrash, RolledBack, Unproven};
-        let build_position = |sequence| Position { epoch: Epoch(1), sequence: Sequence(sequence) };
         let membership = Membership {
-            healthy_set: [0, 1, 2].map(DiskId).into(),
-            watermarks: vec![build_position(1)],
+            healthy_set: [0, 1].map(DiskId).into(),
+            watermarks: vec![Position { epoch: Epoch(1), sequence: Sequence(1) }],
             ..Membership::default()
         };
-        // Members 0 and 1 have had only a process crash, and are at sequences 3 and 9.
-        for (continuity, sequence, has_removal_barrier, expected) in [
-            (Unproven, 2, true, Some(3)),
-            (Unproven, 5, true, Some(5)),
-            (Unproven, 0, true, None),
-            (RolledBack, 5, true, None),
-            (ProcessCrash, 5, false, None),
+        // The sequence and the barrier are those of member 1.
+        for (continuities, sequence, has_removal_barrier, expected) in [
+            ([ProcessCrash, ProcessCrash], 5, true, true),
+            ([ProcessCrash, Unproven], 5, true, true),
+            ([Unproven, Unproven], 5, true, false),
+            ([ProcessCrash, Unproven], 0, true, false),
+            ([ProcessCrash, RolledBack], 5, true, false),
+            ([ProcessCrash, ProcessCrash], 5, false, false),
         ] {
-            let members = [(ProcessCrash, 3), (ProcessCrash, 9), (continuity, sequence)];
-            let replicas = members.into_iter().zip(0..).map(|((continuity, sequence), index)| {
-                let replica = build_awaited_replica(DiskId(index), sequence);
-                let store = replica.stores.as_ref().unwrap()[0].unwrap();
-                let known_stamps = [Epoch(1).into(); 2];
-                let store =
-                    OpenedSummary { continuity, has_removal_barrier, known_stamps, ..store };
-                ObservedReplica { is_member: true, stores: Some(vec![Some(store)]), ..replica }
-            });
-            let bounds = list_flush_bounds(&Vec::from_iter(replicas), &membership);
-            assert_eq!(bounds, expected.map(|sequence| vec![build_position(sequence)]));
+            let members =
+                [(3, true), (sequence, has_removal_barrier)].into_iter().zip(continuities);
+            let replicas =
+                members.zip(0..).map(|(((sequence, has_removal_barrier), continuity), index)| {
+                    let replica = build_awaited_replica(DiskId(index), sequence);
+                    let store = replica.stores.as_ref().unwrap()[0].unwrap();
+                    let store = OpenedSummary { continuity, has_removal_barrier, ..store };
+                    ObservedReplica { is_member: true, stores: Some(vec![Some(store)]), ..replica }
+                });
+            let replicas = Vec::from_iter(replicas);
+            let bound = Position { epoch: Epoch(1), sequence: Sequence(3) };
+            assert_eq!(list_flush_bounds(&replicas, &membership), expected.then(|| vec![bound]));
+            assert_eq!(
+                is_recovered_set_current(&replicas, &membership),
+                expected && continuities == [ProcessCrash; 2]
+            );
         }
     }
 

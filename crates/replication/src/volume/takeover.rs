@@ -16,7 +16,7 @@ use pipevol_protocol::{
 use super::attempt::{ReplicaTracker, Stage};
 use super::context::VolumeContext;
 use super::selection::{
-    ObservedReplica, SelectionError, is_current, is_proven_member, is_unwritten, list_flush_bounds,
+    ObservedReplica, SelectionError, is_current, is_proven_member, is_unwritten,
 };
 use super::verdict::{Decision, Evidence, SalvageRequest, SalvageStep, Verdict, decide_takeover};
 use crate::exchange::{Command, Failure, OpenedSummary, ReconcilePlan, ShardStatus};
@@ -67,9 +67,6 @@ pub(super) struct Takeover {
     unproven_members: Vec<DiskId>,
     /// See [`Decision::proven_ranks`].
     proven_ranks: Option<Vec<Position>>,
-    /// The watermarks of a recovered record, and its [`list_flush_bounds`]. They outlast a restart, because a
-    /// reconciliation overwrites their evidence.
-    flush_bounds: Option<(Vec<Position>, Vec<Position>)>,
     /// [`TAKEOVER_MEMBER_TIMEOUT`] restarts only once, so that a flapping member can still serve.
     has_restarted_timeout: bool,
 }
@@ -92,7 +89,6 @@ impl Takeover {
             reconciliation_failure_counts: BTreeMap::new(),
             unproven_members: Vec::new(),
             proven_ranks: None,
-            flush_bounds: None,
         }
     }
 
@@ -260,15 +256,6 @@ impl Takeover {
             let has_timeout_ended = started_at + TAKEOVER_MEMBER_TIMEOUT <= now;
             let evidence = self.collect_evidence(context, has_timeout_ended, has_every_answer);
             let decision = decide_takeover(&evidence);
-            let Membership { awaited_replicas, watermarks, .. } = evidence.membership;
-            // The selection succeeds only once every awaited replica has answered.
-            if !awaited_replicas.is_empty()
-                && matches!(decision.verdict, Verdict::RecordPossibleLoss(_) | Verdict::Adopt(_))
-                && self.find_flush_bounds(watermarks).is_none()
-            {
-                let bounds = list_flush_bounds(&evidence.replicas, evidence.membership);
-                self.flush_bounds = bounds.map(|bounds| (watermarks.clone(), bounds));
-            }
             self.execute_decision(now, context, started_at, decision);
         }
     }
@@ -303,6 +290,7 @@ impl Takeover {
         Evidence {
             membership,
             shard_count: spec.shard_count.into(),
+            feature_level: spec.feature_level,
             has_served: self.has_served(),
             failing_members: failing.into_iter().map(|(disk, _)| *disk).collect(),
             has_opening_member: replicas.iter().any(may_open_soon),
@@ -349,6 +337,10 @@ impl Takeover {
             Verdict::ConfirmRecoveredSet => {
                 tracing::debug!("members prove that the recovered healthy set is current");
                 context.committer.propose(now, |membership| membership.awaited_replicas.clear())
+            }
+            Verdict::RecordFlushBounds(bounds) => {
+                tracing::debug!("members prove how far the recovered volume was flushed");
+                context.committer.propose(now, |membership| membership.flush_bounds = bounds)
             }
             Verdict::Adopt(healthy_set) => self.adopt_healthy_set(now, context, healthy_set),
             Verdict::Salvage(step) => self.execute_salvage(now, context, step),
@@ -537,6 +529,7 @@ impl Takeover {
                 (membership.writer, membership.may_lack_writes) = (writer, false);
             }
             membership.awaited_replicas.clear();
+            membership.flush_bounds.clear();
             membership.salvage_count = membership.salvage_count.max(salvage_count);
             if let Some(min_export) = min_export {
                 membership.fail_exports(min_export);
@@ -570,12 +563,6 @@ impl Takeover {
         }
     }
 
-    /// Another owner that has served meanwhile has changed the `watermarks`.
-    fn find_flush_bounds(&self, watermarks: &[Position]) -> Option<&[Position]> {
-        let (own_watermarks, bounds) = self.flush_bounds.as_ref()?;
-        (own_watermarks == watermarks).then_some(bounds)
-    }
-
     fn has_other_proven_member(
         &self,
         context: &VolumeContext,
@@ -586,8 +573,9 @@ impl Takeover {
             context.committer.membership.healthy_set.iter().filter(|disk| !excluded.contains(disk));
         let mut stores =
             others.filter_map(|disk| context.get_attempt(*disk)?.stores[usize::from(shard.0)]);
-        let Membership { watermarks, awaited_replicas, .. } = &context.committer.membership;
-        let bound = self.find_flush_bounds(watermarks).map(|bounds| &bounds[usize::from(shard.0)]);
+        let Membership { watermarks, awaited_replicas, flush_bounds, .. } =
+            &context.committer.membership;
+        let bound = flush_bounds.get(usize::from(shard.0));
         // A member of a salvaged healthy set may have missed acknowledged writes.
         !self.is_salvage_pending(context)
             && stores.any(|store| {

@@ -5,18 +5,19 @@
 
 use std::collections::BTreeSet;
 
-use pipevol_protocol::{DiskId, ExportId, IntentId, Membership, Position, Writer};
+use pipevol_protocol::{DiskId, ExportId, FeatureLevel, IntentId, Membership, Position, Writer};
 
 use super::selection::{
     ObservedReplica, SelectionError, has_acknowledged_writes, has_unproven_successor,
-    has_writes_after, is_recovered_set_current, list_proven_ranks, reaches_ranks,
-    select_healthy_set, select_salvage_set,
+    has_writes_after, is_recovered_set_current, list_flush_bounds, list_proven_ranks,
+    reaches_ranks, select_healthy_set, select_salvage_set,
 };
 
 pub(super) struct Evidence<'a> {
     pub membership: &'a Membership,
     pub replicas: Vec<ObservedReplica>,
     pub shard_count: usize,
+    pub feature_level: FeatureLevel,
     /// The controller takes over from itself, and so knows what it has acknowledged.
     pub has_served: bool,
     /// The members that open and then fail each reconciliation, by descending count of failures.
@@ -62,6 +63,8 @@ pub(super) enum Verdict {
     RefuteLoss,
     /// Clear [`Membership::awaited_replicas`].
     ConfirmRecoveredSet,
+    /// Commit [`Membership::flush_bounds`], if only the flushed writes of that set are proven.
+    RecordFlushBounds(Vec<Position>),
     /// Commit this healthy set, or reconcile it if it is the committed one.
     Adopt(BTreeSet<DiskId>),
     Salvage(SalvageStep),
@@ -153,6 +156,17 @@ impl Evidence<'_> {
     fn judge_selection(&self, selected: BTreeSet<DiskId>, is_proven: bool) -> Verdict {
         let Membership { writer, may_lack_writes, awaited_replicas, watermarks, .. } =
             self.membership;
+        if !awaited_replicas.is_empty() {
+            if is_recovered_set_current(&self.replicas, self.membership) {
+                return Verdict::ConfirmRecoveredSet;
+            }
+            if self.membership.flush_bounds.is_empty()
+                && self.feature_level >= FeatureLevel::V6
+                && let Some(bounds) = list_flush_bounds(&self.replicas, self.membership)
+            {
+                return Verdict::RecordFlushBounds(bounds);
+            }
+        }
         // The watermarks of a recovered record may precede a clean stop.
         let is_unclean = !self.has_served
             && awaited_replicas.is_empty()
@@ -161,11 +175,6 @@ impl Evidence<'_> {
             Some(writer) if !may_lack_writes && !is_proven => Verdict::RecordPossibleLoss(writer),
             _ if *may_lack_writes && is_proven && !self.unproven_members.is_empty() => {
                 Verdict::RefuteLoss
-            }
-            _ if !awaited_replicas.is_empty()
-                && is_recovered_set_current(&self.replicas, self.membership) =>
-            {
-                Verdict::ConfirmRecoveredSet
             }
             _ => Verdict::Adopt(selected),
         }
@@ -226,6 +235,7 @@ mod tests {
             membership,
             replicas: replicas.collect(),
             shard_count: 1,
+            feature_level: FeatureLevel::LATEST,
             has_served: false,
             failing_members: Vec::new(),
             has_opening_member: false,

@@ -1,6 +1,7 @@
 //! After a recovery, a member that proves its continuity may have been evicted, and lack flushed writes.
 
 use pipevol_checker::Request;
+use pipevol_manager::rules::Records;
 use pipevol_protocol::{OperationError, VolumeState};
 use pipevol_store::disk::{FileId, FileKind};
 
@@ -55,6 +56,26 @@ fn write_in_flight_is_acknowledged_only_once_the_members_hold_the_record_of_the_
     assert_eq!(simulation.cluster.count_outstanding_requests(), 1);
     simulation.cluster.remove_cuts(&[(CONTROLLER, REPLICAS[1])]);
     simulation.run_for(SECOND)?;
+    assert_eq!(simulation.cluster.count_outstanding_requests(), 0);
+    Ok(())
+}
+
+#[test]
+fn write_in_flight_is_flushed_only_once_the_members_have_synced_the_record_of_the_eviction()
+-> CheckResult {
+    let mut simulation = start_volume(2, 2)?;
+    simulation.cluster.pause_node(NodeId::Manager);
+    simulation.cluster.kill_node(REPLICAS[0])?;
+    simulation.submit_request(Request::Write { offset: 0, length: BLOCK_BYTES, is_durable: true });
+    simulation.run_for(10 * SECOND)?;
+    let faults = DiskFaults { stalls_syncs: true, ..Default::default() };
+    simulation.cluster.set_disk_faults(REPLICAS[1], faults);
+    simulation.cluster.start_node(NodeId::Manager);
+    simulation.wait_for_members(&REPLICAS[1..2])?;
+    simulation.run_for(SECOND)?;
+    assert_eq!(simulation.cluster.count_outstanding_requests(), 1);
+    simulation.cluster.set_disk_faults(REPLICAS[1], DiskFaults::default());
+    simulation.run_for(SECOND / 10)?;
     assert_eq!(simulation.cluster.count_outstanding_requests(), 0);
     Ok(())
 }
@@ -140,27 +161,58 @@ fn takeover_after_a_recovery_discards_an_unacknowledged_write_whose_segment_is_d
     check_read_of_damaged_unacknowledged_write(true, true)
 }
 
-/// As [`check_read_of_damaged_unacknowledged_write`], but a third member has lost power. With `restarts_controller`,
-/// the controller crashes while the first takeover after the recovery retries the damaged block.
-fn check_read_of_damaged_write_after_a_power_loss(restarts_controller: bool) -> CheckResult {
+#[derive(Clone, Copy, PartialEq)]
+enum Interruption {
+    None,
+    /// The controller crashes in a takeover that has reset the members, before the metadata is restored.
+    BeforeRecovery,
+    /// It crashes while the first takeover after the recovery retries the damaged block.
+    AfterRecovery,
+}
+
+/// As [`check_read_of_damaged_unacknowledged_write`] with three members, of which the `rebooted` ones have lost power.
+fn check_read_of_damaged_write_after_faults(
+    rebooted: &[NodeId],
+    interruption: Interruption,
+) -> CheckResult {
     let mut simulation = start_volume(3, 3)?;
     let expected = write_durable_block(&mut simulation)?;
     simulation.run_for(60 * SECOND)?;
     let (backup, old_slots) = (back_up_metadata(&simulation), list_slots(&simulation, REPLICAS[1]));
-    simulation.cluster.kill_node(NodeId::Manager)?;
-    simulation.cluster.kill_node(REPLICAS[0])?;
-    simulation.cluster.cut_power(REPLICAS[2])?;
+    for node in [NodeId::Manager, REPLICAS[0], REPLICAS[2]] {
+        simulation.cluster.kill_node(node)?;
+    }
     simulation.submit_request(Request::Write { offset: 0, length: BLOCK_BYTES, is_durable: true });
     simulation.run_for(10 * SECOND)?;
     simulation.kill_all_nodes()?;
+    rebooted.iter().try_for_each(|node| simulation.cluster.cut_power(*node))?;
     let block = (&list_slots(&simulation, REPLICAS[1]) - &old_slots).pop_last().unwrap();
     damage_block(&mut simulation, REPLICAS[1], &block);
-    simulation.cluster.restore_metadata(backup)?;
-    simulation.cluster.remove_all_faults();
     simulation.cluster.set_errors_forbidden(false);
+    if interruption == Interruption::BeforeRecovery {
+        let served_epoch = simulation.cluster.get_membership(VOLUME).epoch;
+        simulation.cluster.remove_all_faults();
+        while simulation.cluster.get_membership(VOLUME).epoch == served_epoch {
+            simulation.run_for(SECOND / 10_000)?;
+        }
+        // The takeover drops the damaged source, and cannot commit its next epoch.
+        simulation.cluster.kill_node(NodeId::Manager)?;
+        assert_reaches_path(
+            "takeover drops a source with an unreadable, unacknowledged write",
+            || simulation.run_for(5 * SECOND),
+        )?;
+        simulation.kill_all_nodes()?;
+    }
+    // Without a backup, the feature level is lost too.
+    simulation.cluster.restore_metadata(if rebooted.len() > 1 {
+        Records::new()
+    } else {
+        backup
+    })?;
+    simulation.cluster.remove_all_faults();
     simulation.run_for(10 * SECOND)?;
     simulation.execute_command(AdminRequest::RecoverMetadata { accepts_losses: false })?;
-    if restarts_controller {
+    if interruption == Interruption::AfterRecovery {
         while !simulation.cluster.get_membership(VOLUME).may_lack_writes {
             simulation.run_for(SECOND / 10_000)?;
         }
@@ -168,7 +220,9 @@ fn check_read_of_damaged_write_after_a_power_loss(restarts_controller: bool) -> 
         simulation.cluster.start_node(CONTROLLER);
     }
     simulation.run_for(60 * SECOND)?;
-    simulation.restore_export(VOLUME)?;
+    if !rebooted.is_empty() {
+        replace_revoked_export(&mut simulation)?;
+    }
     assert!(simulation.read_block(0)? == expected);
     Ok(())
 }
@@ -176,14 +230,24 @@ fn check_read_of_damaged_write_after_a_power_loss(restarts_controller: bool) -> 
 #[test]
 fn takeover_after_a_recovery_and_a_power_loss_discards_a_damaged_unacknowledged_write()
 -> CheckResult {
-    check_read_of_damaged_write_after_a_power_loss(false)
+    check_read_of_damaged_write_after_faults(&REPLICAS[2..], Interruption::None)
 }
 
-/// Open: see journal/bugs/damaged-write-after-recovery.md.
 #[test]
-#[should_panic(expected = "DataLost")]
-fn second_takeover_after_a_recovery_and_a_power_loss_discards_a_damaged_unacknowledged_write() {
-    check_read_of_damaged_write_after_a_power_loss(true).unwrap();
+fn second_takeover_after_a_recovery_and_a_power_loss_discards_a_damaged_unacknowledged_write()
+-> CheckResult {
+    check_read_of_damaged_write_after_faults(&REPLICAS[2..], Interruption::AfterRecovery)
+}
+
+#[test]
+fn recovery_after_an_unfinished_takeover_discards_a_damaged_unacknowledged_write() -> CheckResult {
+    check_read_of_damaged_write_after_faults(&[], Interruption::BeforeRecovery)
+}
+
+#[test]
+fn recovery_discards_a_damaged_unacknowledged_write_of_a_member_that_has_lost_power() -> CheckResult
+{
+    check_read_of_damaged_write_after_faults(&REPLICAS[1..], Interruption::None)
 }
 
 /// Replica 0 is evicted and a write is flushed. The `rolled_back` replicas then return to images from before both, and
@@ -223,4 +287,27 @@ fn recovery_lists_a_loss_for_members_that_are_rolled_back_past_an_eviction() -> 
         simulation.check_recovery()?;
     }
     Ok(())
+}
+
+#[test]
+fn recovery_lists_a_loss_for_an_image_that_lacks_only_the_record_of_an_eviction() -> CheckResult {
+    let mut simulation = start_volume(2, 2)?;
+    simulation.run_for(60 * SECOND)?;
+    let backup = back_up_metadata(&simulation);
+    let faults = CommitFaults { assignment_delay: 60 * SECOND, ..Default::default() };
+    simulation.cluster.set_commit_faults(faults);
+    simulation.cluster.pause_node(NodeId::Manager);
+    simulation.cluster.kill_node(REPLICAS[0])?;
+    simulation.submit_request(Request::Write { offset: 0, length: BLOCK_BYTES, is_durable: true });
+    simulation.run_for(10 * SECOND)?;
+    let image = simulation.cluster.save_disk_image(REPLICAS[1]);
+    simulation.cluster.start_node(NodeId::Manager);
+    simulation.wait_for_replies()?;
+    simulation.kill_all_nodes()?;
+    simulation.cluster.discard_held_traffic();
+    simulation.cluster.restore_disk(REPLICAS[1], image)?;
+    simulation.cluster.restore_metadata(backup)?;
+    simulation.cluster.remove_all_faults();
+    simulation.run_for(10 * SECOND)?;
+    assert_waits_for_node(&mut simulation, VOLUME, REPLICAS[1])
 }

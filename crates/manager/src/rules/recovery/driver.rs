@@ -13,7 +13,7 @@ use super::names::Renamings;
 use super::rewrite::{Rewrite, RewriteOptions};
 use super::{Diagnosis, ReportedEvidence};
 use crate::rules::cluster::Cluster;
-use crate::rules::{nodes, volumes};
+use crate::rules::{feature_gate, nodes, volumes};
 
 /// How long a plan waits for a node that has registered to complete its report.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(30);
@@ -91,6 +91,8 @@ pub fn recover_metadata(
             &names[&volume.name],
         );
     }
+    // Lost metadata has lost the level too, and the takeovers that now start need it.
+    feature_gate::raise_level_if_due(cluster, now);
     Ok(())
 }
 

@@ -202,6 +202,7 @@ impl Assessment<'_> {
                     && !self.is_still_evicted(*disk))
         };
         membership.awaited_replicas = holders.filter(may_be_member).collect();
+        membership.flush_bounds.clear();
 
         let has_unreported_node =
             self.cluster.nodes.keys().any(|name| !self.cluster.warm_up.has_reported(name));
