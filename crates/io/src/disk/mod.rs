@@ -40,7 +40,7 @@ use self::device_flush::DeviceFlush;
 use self::faults::FaultInjector;
 pub use self::faults::{DiskFaults, Stall};
 use self::file_cache::FileCache;
-use self::journal_task::JournalMessage;
+use self::journal_task::JournalHandle;
 pub use self::probe::is_memory_file_system;
 pub use self::queue::DiskQueue;
 use self::queue::PendingRequest;
@@ -156,10 +156,8 @@ impl Disk {
         self.file_cache.set_max_file_count(file_count);
     }
 
-    fn notify_journal(&self, message: JournalMessage) {
-        if let Some(DiskTasks { journal: Some(mailbox), .. }) = &*lock_mutex(&self.tasks) {
-            mailbox.send(message);
-        }
+    fn find_journal(&self) -> Option<JournalHandle> {
+        lock_mutex(&self.tasks).as_ref()?.journal.clone()
     }
 
     pub fn uses_journal(&self) -> bool {
@@ -179,7 +177,7 @@ impl Disk {
     pub fn set_faults(&self, faults: DiskFaults) -> bool {
         let is_changed =
             self.fault_injector.as_ref().is_some_and(|injector| injector.set_faults(faults));
-        self.notify_journal(JournalMessage::Refresh);
+        self.find_journal().inspect(JournalHandle::wake_task);
         is_changed
     }
 
@@ -220,7 +218,7 @@ impl Disk {
     pub fn delete_volume(&self, volume: VolumeId) -> io::Result<()> {
         self.directory.remove_tree(volume.to_string())?;
         self.directory.sync_directory(".")?;
-        self.notify_journal(JournalMessage::RemoveVolume(volume));
+        self.find_journal().inspect(|journal| journal.remove_volume(volume));
         Ok(())
     }
 }

@@ -16,7 +16,7 @@ use rustix::io::Errno;
 use super::device_flush::{FlushHandle, FlushTicket};
 use super::faults::{ActiveFaults, FaultInjector};
 use super::file::OpenFile;
-use super::journal_task::JournalMessage;
+use super::journal_task::{JournalClient, QueuedRequest};
 use super::request_timer::RequestTimer;
 use super::ring::{RingMessage, RingTransfer};
 use super::store_files::StoreFiles;
@@ -38,6 +38,8 @@ pub struct DiskQueue {
     /// The transfers of this turn.
     ring_batch: Vec<RingMessage>,
     write_task: Option<WriteTaskHandle>,
+    /// Absent in the journal's own queue.
+    journal: Option<JournalClient>,
     /// The writeback of this turn to a file system in memory, which must not delay the turn's responses.
     inline_batch: Vec<(DiskRequestId, VolumeId, RunsWrite)>,
     /// The journal's running commit. Its completion gives the task a turn.
@@ -58,6 +60,8 @@ struct Shared {
     defers_writeback: AtomicBool,
     /// The writes to memory that wait for a change of space. Concurrent ones would spin on the file's lock.
     blocked_writes: JobSequence,
+    /// The task runs the journal, and looks for completions afterwards, so none wakes it.
+    is_running_journal: AtomicBool,
     _guard: Box<dyn Send + Sync>,
 }
 
@@ -113,10 +117,13 @@ impl DiskQueue {
             waker: context.get_waker().clone(),
             defers_writeback: false.into(),
             blocked_writes: JobSequence::default(),
+            is_running_journal: false.into(),
             _guard: Box::new(guard),
         };
+        let is_inline = engine == DiskEngine::Inline;
         Self {
             shared: Arc::new(shared),
+            journal: tasks.journal.clone().map(|handle| JournalClient::new(handle, is_inline)),
             engine,
             tasks,
             ring_batch: Vec::new(),
@@ -146,7 +153,9 @@ impl DiskQueue {
 
     /// Extends [`Context::allow_polling`] to the disk's event loops.
     pub fn allow_polling(&self) {
-        self.tasks.allow_polling();
+        if !self.journal.as_ref().is_some_and(|journal| journal.is_inline) {
+            self.tasks.allow_polling();
+        }
     }
 
     /// Call it with each decision of an [`crate::OffloadPolicy`] of the owner, which has `context`.
@@ -156,6 +165,9 @@ impl DiskQueue {
         } else if self.engine == DiskEngine::Inline && self.write_task.is_none() {
             // Without another thread, the owner continues to write.
             self.write_task = WriteTaskHandle::spawn_task(context).ok();
+        }
+        if let Some(journal) = &mut self.journal {
+            journal.is_inline = self.engine == DiskEngine::Inline && !is_offloaded;
         }
     }
 
@@ -177,6 +189,12 @@ impl DiskQueue {
     }
 
     pub fn finish_turn(&mut self) {
+        if let Some(journal) = &mut self.journal {
+            // The lock of `completions` orders these stores against each completion.
+            self.shared.is_running_journal.store(true, Ordering::Relaxed);
+            journal.run_rounds();
+            self.shared.is_running_journal.store(false, Ordering::Relaxed);
+        }
         let mut batch = std::mem::take(&mut self.inline_batch);
         batch
             .drain(..)
@@ -209,7 +227,8 @@ impl DiskQueue {
         // Each request that has left the task has a reference.
         let has_requests = transfer_at.is_some() || Arc::strong_count(&self.shared) > 1;
         let transfer_at = self.deferred_until.filter(|_| has_requests).or(transfer_at);
-        transfer_at.into_iter().chain(sync_at).min()
+        let journal_at = self.journal.as_ref().and_then(|journal| journal.deadline);
+        [transfer_at, sync_at, journal_at].into_iter().flatten().min()
     }
 
     pub fn handle_timeout(&mut self, now: Instant) {
@@ -291,15 +310,11 @@ impl DiskQueue {
                     .execute_operation(operation, creates_file);
             }
             DiskOperation::Journal(request) => {
-                let (journal, key) = self
-                    .tasks
-                    .journal
-                    .as_ref()
-                    .zip(self.shared.files.key)
-                    .expect("only a store uses the journal");
                 let mut pending = self.create_pending_request(id, volume);
                 pending.flush_ticket = flush_ticket;
-                return journal.send(JournalMessage::Request(pending, key, request));
+                let (journal, key) = (self.journal.as_mut().zip(self.shared.files.key))
+                    .expect("only a store uses the journal");
+                return journal.submit_request(QueuedRequest(pending, key, request));
             }
             DiskOperation::PunchHole { .. } | DiskOperation::Remove { .. } => &workers.reclamation,
             DiskOperation::Allocate { .. } => &workers.transfers,
@@ -391,7 +406,10 @@ impl DiskQueue {
             return self.offload_write(WriteMessage::Transfer(request, transfer));
         }
         let file = files.find_open_file(volume, transfer.file);
-        if self.engine == DiskEngine::Inline && !would_block(&transfer, file.as_deref()) {
+        // The zeros of a journal's new segment allocate pages, for which no store may wait.
+        let is_fill = files.key.is_none() && transfer.is_write() && !transfer.is_durable;
+        if self.engine == DiskEngine::Inline && !is_fill && !would_block(&transfer, file.as_deref())
+        {
             return self.shared.push_completion(id, files.execute_transfer(volume, transfer));
         }
         let mut request = self.create_pending_request(id, volume);
@@ -470,7 +488,10 @@ impl PendingRequest {
             (Some(_), Ok(_)) => {}
             (None, result) => {
                 lock_mutex(&self.shared.completions).push((self.id, result));
-                if !(self.is_writeback && self.shared.defers_writeback.load(Ordering::Relaxed)) {
+                let Shared { defers_writeback, is_running_journal, .. } = &*self.shared;
+                if !(is_running_journal.load(Ordering::Relaxed)
+                    || (self.is_writeback && defers_writeback.load(Ordering::Relaxed)))
+                {
                     self.shared.waker.wake_by_ref();
                 }
             }

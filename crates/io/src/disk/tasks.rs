@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 
 use super::device_flush::{FlushHandle, FlushTask};
-use super::journal_task::{JournalMessage, JournalTask};
+use super::journal_task::JournalHandle;
 use super::queue::DiskQueue;
 use super::ring::{RingMessage, RingTask};
 use super::store_files::StoreFiles;
@@ -22,7 +22,7 @@ pub(super) struct DiskTasks {
     journal_ring: Option<Mailbox<RingMessage>>,
     pub flush: Option<FlushHandle>,
     /// Absent in the journal's own queue.
-    pub journal: Option<Mailbox<JournalMessage>>,
+    pub journal: Option<JournalHandle>,
 }
 
 impl DiskTasks {
@@ -45,13 +45,9 @@ impl DiskTasks {
                 (start_ring(&journal_loop), Some(FlushHandle { flush, mailbox }));
             own_tasks = Self { ring: tasks.journal_ring.clone(), ..tasks.clone() };
         }
-        tasks.journal = Some(journal_loop.spawn_task(|context| {
-            let files = StoreFiles::new(disk.clone(), None);
-            Ok(JournalTask {
-                journal: lock_mutex(&disk.journal).take().expect("the tasks start once"),
-                queue: DiskQueue::for_files(context, files, own_tasks, ()),
-                flush_tickets: Vec::new(),
-            })
+        let journal = lock_mutex(&disk.journal).take().expect("the tasks start once");
+        tasks.journal = Some(JournalHandle::spawn_task(&journal_loop, journal, |context| {
+            DiskQueue::for_files(context, StoreFiles::new(disk.clone(), None), own_tasks, ())
         })?);
         Ok(tasks)
     }
@@ -63,13 +59,13 @@ impl DiskTasks {
     pub fn has_ended_task(&self) -> bool {
         self.ring.iter().chain(&self.journal_ring).any(Mailbox::is_closed)
             || self.flush.as_ref().is_some_and(|flush| flush.mailbox.is_closed())
-            || self.journal.as_ref().is_some_and(Mailbox::is_closed)
+            || self.journal.as_ref().is_some_and(|journal| journal.mailbox.is_closed())
     }
 
     pub async fn stop_loops(self) {
         self.event_loops.iter().for_each(DedicatedLoop::stop);
         if let Some(journal) = self.journal {
-            journal.wait_closed().await;
+            journal.mailbox.wait_closed().await;
         }
         for ring in self.ring.into_iter().chain(self.journal_ring) {
             ring.wait_closed().await;

@@ -4,6 +4,7 @@ mod disk;
 mod disk_driver;
 mod disk_faults;
 mod disk_health;
+mod disk_journal;
 mod disk_replacement;
 mod event_loop;
 mod fuzz;
