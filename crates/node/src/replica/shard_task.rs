@@ -252,6 +252,24 @@ impl ShardTask {
         });
     }
 
+    fn advance_shard(&mut self, now: Instant) {
+        self.disk_queue.handle_timeout(now);
+        self.execute_actions(now);
+        for _ in 0..MAX_DISK_ROUNDS_PER_TURN {
+            if !self.disk_queue.has_completions() {
+                break;
+            }
+            for (id, result) in self.disk_queue.drain_completions() {
+                self.shard.handle_disk_completion(now, id, result);
+            }
+            self.execute_actions(now);
+        }
+        self.send_responses(now);
+        self.copy_connections.send_frames();
+        self.disk_queue.defer_writeback(self.find_writeback_deadline(now));
+        self.disk_queue.finish_turn();
+    }
+
     /// Returns `None` if a response may be waiting for the writeback, or if no further write is expected.
     fn find_writeback_deadline(&self, now: Instant) -> Option<Instant> {
         let LinkEntry { timer, last_write_at, .. } = self.links.values().next_back()?;
@@ -326,24 +344,16 @@ impl Task for ShardTask {
         self.receive_requests();
         let now = Instant::now();
         self.copy_connections.receive_frames(now, &mut self.shard);
-        if self.shard.poll_timeout().is_some_and(|deadline| deadline <= now) {
+        self.advance_shard(now);
+        // The responses have left, so they wait for no slice of background work.
+        let now = Instant::now();
+        let is_timeout_due = self.shard.poll_timeout().is_some_and(|deadline| deadline <= now);
+        if is_timeout_due {
             self.shard.handle_timeout(now);
         }
-        self.disk_queue.handle_timeout(now);
-        self.execute_actions(now);
-        for _ in 0..MAX_DISK_ROUNDS_PER_TURN {
-            if !self.disk_queue.has_completions() {
-                break;
-            }
-            for (id, result) in self.disk_queue.drain_completions() {
-                self.shard.handle_disk_completion(now, id, result);
-            }
-            self.execute_actions(now);
+        if is_timeout_due || self.disk_queue.has_completions() {
+            self.advance_shard(now);
         }
-        self.send_responses(now);
-        self.copy_connections.send_frames();
-        self.disk_queue.defer_writeback(self.find_writeback_deadline(now));
-        self.disk_queue.finish_turn();
         self.schedule_next_turn(now)
     }
 }
