@@ -134,7 +134,11 @@ impl Scheduler {
     }
 
     /// Returns the time at which the next turn can start.
-    fn run_task(&mut self, started_at: Instant, id: TaskId) -> Instant {
+    fn run_task(&mut self, mut started_at: Instant, id: TaskId) -> Instant {
+        // A yield after a turn would often precede a sleep, which frees the core anyway.
+        if self.poller.policy.is_yield_due(started_at) {
+            started_at = self.poller.yield_core(started_at);
+        }
         let Some(entry) = self.tasks.get_mut(&id) else { return started_at };
         // The swap acquires the writes of every thread that found the task already scheduled.
         entry.context.handle.is_scheduled.swap(false, Ordering::AcqRel);
@@ -164,11 +168,7 @@ impl Scheduler {
             Turn::Yield => self.yielded.push(id),
             Turn::Exit => self.drop_task(id),
         }
-        if self.poller.policy.is_yield_due(ended_at) {
-            self.poller.yield_core(ended_at)
-        } else {
-            ended_at
-        }
+        ended_at
     }
 
     fn remove_task(&mut self, id: TaskId) -> TaskEntry {
