@@ -22,6 +22,8 @@ LIGHT_VOLUME_COUNT = 15
 LIGHT_VOLUME_MIB = 128
 WARMUP_S = 1
 MAX_IDLE_S = 10
+# A longer time to fill and age the volumes of a trial is printed.
+SLOW_SETUP_S = 5
 LIGHT_LOAD = "--rate 2000 --flush-rate 100"
 CASE_HELP = """80k (a rate with 500 flushes/s), 15x2000 (volumes and their rate), qd64 (a closed loop),
 read64, mixed64, commit, fio64, burst (after idle time), tenants (14 light volumes beside a closed loop),
@@ -181,7 +183,9 @@ def format_reports(case: str, reports: list[dict[str, Any]]) -> str:
 
 
 def run_trial(cluster: Cluster, case: str, options: argparse.Namespace) -> str:
+    setup_started_at = time.time()
     commands = cluster.list_commands(case, options.duration)
+    setup_s = time.time() - setup_started_at
     previous_evictions = cluster.count_evictions()
     processes = [
         subprocess.Popen(command.split(), stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
@@ -211,6 +215,7 @@ def run_trial(cluster: Cluster, case: str, options: argparse.Namespace) -> str:
     result = f"{format_reports(case, reports)} c{cores:.2f}({controller_cores:.2f})"
     result += f" q{sum(values[1] for values in rates.values()) / 1e9:.2f}"
     result += f" {switch_rate / 1000:.0f}kcs" + f" stolen{stolen_cores:.2f}" * (stolen_cores > 0)
+    result += f" setup{setup_s:.0f}s" * (setup_s >= SLOW_SETUP_S)
     if eviction_count := cluster.count_evictions() - previous_evictions:
         result += f" evicted{eviction_count}"
     if exit_codes := [process.returncode for process in processes if process.returncode]:
