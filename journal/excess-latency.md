@@ -74,7 +74,7 @@ The shortest round trip of a connection counted as its length, so a link that op
 | A record for each controller node | In a fleet of 400 servers, a controller has links to a tenth of them. |
 | A record for each shard, across links | Chosen. The first version also kept it across a restart of the replica, and `constant_round_trip_time_does_not_count_as_a_pause` failed: a node that has moved never joined. |
 | The manager's mark of a slow link | Chosen too, for a controller or a node that has just started. It applies only to a measurement that is under 10 s older than the mark. Otherwise one incident would condemn a distant member for good. |
-| The controller node's shortest round trip to the member's rack | Chosen later, for a delay that nobody has seen begin. A controller with 45 links has four or five to each of ten racks, and a remote rack stays remote as a whole. A rack label that spans sites more than 5 ms apart now costs the farther nodes their members. |
+| The controller node's shortest round trip to the member's rack | Chosen later, for a delay that nobody has seen begin. A controller with 45 links has four or five to each of ten racks, and a remote rack stays remote as a whole. A rack label that spans sites more than 5 ms apart now costs the farther nodes their members. The first version kept the rack's value for good and counted the node's own earlier links, so a node that had moved never joined. |
 | The manager compares the pings of a rack's nodes | Its reports have medians, which include a saturating client's queue. |
 
 ## A delay beside jitter

@@ -4,6 +4,7 @@
 //! journal/excess-latency.md.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -20,22 +21,33 @@ const RACK_ENTRY_LIFETIME: Duration = Duration::from_secs(10);
 ///
 /// The nodes of a rack are equally far away. So one of them shows the delay of another, even if that has always had it.
 #[derive(Clone, Default)]
-pub struct RackDistances(Arc<Mutex<BTreeMap<u64, (Duration, Instant)>>>);
+pub struct RackDistances(Arc<Mutex<BTreeMap<u64, RackEntry>>>);
+
+#[derive(Clone, Copy)]
+struct RackEntry {
+    round_trip: Duration,
+    node: SocketAddr,
+    seen_at: Instant,
+}
 
 impl RackDistances {
-    /// Returns the shortest round trip to `rack`, including this one.
+    /// Returns the shortest round trip to `rack`. The earlier links of `node` do not count, since it may have moved.
     pub(super) fn record_link(
         &self,
         now: Instant,
         rack: Checksum,
+        node: SocketAddr,
         round_trip: Duration,
     ) -> Duration {
-        let racks = &mut *self.0.lock();
-        let entry @ &mut (shortest, seen_at) = racks.entry(rack.0).or_insert((round_trip, now));
-        if round_trip <= shortest || seen_at + RACK_ENTRY_LIFETIME <= now {
-            *entry = (round_trip, now);
+        let (racks, own) = (&mut *self.0.lock(), RackEntry { round_trip, node, seen_at: now });
+        let entry = racks.entry(rack.0).or_insert(own);
+        if round_trip <= entry.round_trip
+            || entry.node == node
+            || entry.seen_at + RACK_ENTRY_LIFETIME <= now
+        {
+            *entry = own;
         }
-        entry.0
+        entry.round_trip
     }
 }
 

@@ -252,14 +252,17 @@ impl SlowReplicas {
             };
             let is_marked = replicas.outbox.policy.slow_links.contains(&disk);
             let history = self.histories.entry(disk).or_default();
-            let min_round_trip = link.min_round_trip.map(|round_trip| {
-                let rack = replicas.outbox.policy.copies.find_rack(disk);
-                rack.map_or(round_trip, |rack| {
-                    self.rack_distances.record_link(now, rack, round_trip)
-                })
+            let rack = replicas.outbox.policy.copies.find_rack(disk).zip(link.min_round_trip);
+            let rack_distance = rack.map_or(Duration::MAX, |(rack, round_trip)| {
+                self.rack_distances.record_link(now, rack, peer.address, round_trip)
             });
-            link.latency.distance =
-                history.distance.update_estimate(now, min_round_trip, is_marked, reference.ping);
+            let distance = history.distance.update_estimate(
+                now,
+                link.min_round_trip,
+                is_marked,
+                reference.ping,
+            );
+            link.latency.distance = distance.map(|distance| distance.min(rack_distance));
             if link.latency.lacks_cpu {
                 history.record_cpu_shortage(now);
             }
