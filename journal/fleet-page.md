@@ -38,3 +38,6 @@ The screenshots showed two faults that the test's assertions had passed.
 - **The page blamed a disk on noise.** It named a replica whose syncs took 31.7 ms against 18.4 ms, before the injected 50 ms could have shown. Replicas within a factor of two now count as equally slow,
   and the test waits for a delay of at least the injected one.
 - A slow disk's row said `healthy`, below the warning that it was slow.
+
+The manual's screenshot is from a later run of the whole test with its default options, in which the manager shares its cores with the other 800 daemons. The four views took 0.23, 0.06, 0.11 and 0.85 s, and the slow replica had
+102 ms against 5.4 ms. Two nodes of another rack show as down in it. One's log has a heartbeat that timed out while the manager handled the lost rack, and it was up again after 0.9 s.
