@@ -46,10 +46,12 @@ const MIXED_LIMITS: Limits =
 const MAX_LIGHT_LOAD: Load = 50 * PERCENT;
 /// It is heavy above this one.
 const MIN_HEAVY_LOAD: Load = 150 * PERCENT;
-/// A heavy volume has little headroom once one of its loops has this load.
-const MIN_BUSY_STAGE_LOAD: Load = 45 * PERCENT;
+/// A heavy volume has little headroom once one of its loops has this mean load.
+const MIN_BUSY_STAGE_LOAD: Load = 40 * PERCENT;
 /// Its loops with less than this get only occasional work, such as the second channel of a link.
 const MIN_STAGE_LOAD: Load = 10 * PERCENT;
+/// A volume on fewer loops can still spread.
+const MIN_STAGE_COUNT: usize = 3;
 /// A node has many light volumes once their loads sum to this, or fill its loops, and until they fall to a third.
 const MANY_LIGHT_VOLUMES_LOAD: Load = 120 * PERCENT;
 /// Up to this load, such as that of their pings, other volumes do not make a loop shared.
@@ -75,27 +77,23 @@ struct VolumeLoad {
 #[derive(Clone, Default)]
 pub(super) struct LoopLoad {
     pub total_load: Load,
-    /// The same without the minimum load of subtasks.
-    pub measured_load: Load,
+    /// The [`super::MeanLoad`] of its turns, without the minimum load of subtasks.
+    pub mean_load: Load,
     /// A client waits for each reply of one of its tasks.
     pub may_poll: bool,
     volumes: Vec<VolumeLoad>,
 }
 
 impl LoopLoad {
-    pub const BLOCKED: Self = Self {
-        total_load: FULL_LOAD,
-        measured_load: FULL_LOAD,
-        may_poll: false,
-        volumes: Vec::new(),
-    };
+    pub const BLOCKED: Self =
+        Self { total_load: FULL_LOAD, mean_load: FULL_LOAD, may_poll: false, volumes: Vec::new() };
 
     pub fn new(tasks: &[TaskLoad]) -> Self {
         let mut sum = Self::default();
         tasks
             .iter()
             .for_each(|&TaskLoad { volume, load, .. }| sum.add_load(VolumeLoad { volume, load }));
-        Self { measured_load: sum.total_load, ..sum }
+        Self { mean_load: sum.total_load, ..sum }
     }
 
     pub fn is_idle(&self) -> bool {
@@ -174,16 +172,16 @@ impl Balancer {
     /// Whether the loop is one stage of a heavy volume that has little headroom. A pause of any such stage leaves
     /// a backlog.
     pub fn is_busy_pipeline_stage(&self, LoopIndex(index): LoopIndex) -> bool {
-        let has_busy_stage = |volume| {
-            self.loops.iter().any(|load| load.find_load(volume) >= Some(MIN_BUSY_STAGE_LOAD))
-        };
-        let is_stage = |entry: &VolumeLoad| {
-            entry.load >= MIN_STAGE_LOAD
-                && self.is_heavy(entry.volume)
-                && has_busy_stage(entry.volume)
+        let is_stage = |&VolumeLoad { volume, load }: &VolumeLoad| {
+            let mut stages =
+                self.loops.iter().filter(|stage| stage.find_load(volume) >= Some(MIN_STAGE_LOAD));
+            load >= MIN_STAGE_LOAD
+                && self.is_heavy(volume)
+                && stages.clone().count() >= MIN_STAGE_COUNT
+                && stages.any(|stage| stage.mean_load >= MIN_BUSY_STAGE_LOAD)
         };
         let load = &self.loops[index];
-        load.measured_load >= MIN_STAGE_LOAD && load.volumes.iter().any(is_stage)
+        load.mean_load >= MIN_STAGE_LOAD && load.volumes.iter().any(is_stage)
     }
 
     pub fn has_light_volumes(&self) -> bool {

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use foldhash::HashMap;
 use pipevol_protocol::VolumeId;
 
+use super::MeanLoad;
 use super::balancer::{FULL_LOAD, Load, LoopLoad, TaskLoad};
 use super::pool::TaskId;
 use crate::lock_mutex;
@@ -56,6 +57,7 @@ pub(super) struct LoadSample {
     /// The tasks that had a turn.
     pub task_loads: Vec<TaskLoad>,
     pub allows_packing: bool,
+    pub mean_load: Load,
 }
 
 pub(super) struct LoadMeter {
@@ -63,6 +65,7 @@ pub(super) struct LoadMeter {
     window_duration: Duration,
     packing_window: Window,
     previous_loads: HashMap<TaskId, Load>,
+    mean_load: MeanLoad,
 }
 
 impl LoadMeter {
@@ -72,6 +75,7 @@ impl LoadMeter {
             window_duration: WINDOW_DURATION,
             packing_window: Window::new(now),
             previous_loads: HashMap::default(),
+            mean_load: MeanLoad::new(now),
         }
     }
 
@@ -92,6 +96,7 @@ impl LoadMeter {
             return None;
         }
         let busy = self.window.task_durations.values().sum();
+        self.mean_load.record_work(now, busy);
         self.window_duration =
             compute_next_window(busy, now - self.window.started_at, WINDOW_DURATION);
         let mut window = std::mem::replace(&mut self.window, Window::new(now));
@@ -113,7 +118,8 @@ impl LoadMeter {
             }
         }
         self.previous_loads = task_loads.iter().map(|task| (task.id, task.load)).collect();
-        Some(LoadSample { task_loads, allows_packing })
+        let mean_load = (FULL_LOAD as f32 * self.mean_load.get_core_count()) as Load;
+        Some(LoadSample { task_loads, allows_packing, mean_load })
     }
 }
 

@@ -5,6 +5,7 @@ mod contention;
 mod context;
 mod load_meter;
 mod mailbox;
+mod mean_load;
 mod offload_policy;
 mod poller;
 mod polling_budget;
@@ -19,6 +20,7 @@ use std::time::Instant;
 
 pub use context::Context;
 pub use mailbox::Mailbox;
+pub use mean_load::MeanLoad;
 pub use offload_policy::OffloadPolicy;
 pub(crate) use pool::DedicatedLoop;
 pub use pool::EventLoopPool;

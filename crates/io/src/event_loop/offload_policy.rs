@@ -7,13 +7,12 @@ use std::time::{Duration, Instant};
 
 use super::Context;
 use super::load_meter::compute_next_window;
+use super::mean_load::MEAN_LOAD_DURATION;
 
 const WINDOW_DURATION: Duration = Duration::from_millis(16);
 /// A task starts to offload at this mean share of its time in its turns. A saturated task can stay
 /// well below 1, because it also waits for the other saturated tasks of its volume.
 const START_LOAD: f32 = 0.75;
-/// The time constant of that mean. One pause, or one slice of a checkpoint, hardly changes it.
-const MEAN_LOAD_DURATION: Duration = Duration::from_millis(64);
 /// A task starts at once at this share of one window.
 const SATURATED_LOAD: f32 = 0.9;
 /// It stops when the task and its subtasks stay below this many cores for the whole hold time.

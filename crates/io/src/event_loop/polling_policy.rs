@@ -221,23 +221,31 @@ mod tests {
 
     #[test]
     fn only_a_stage_of_a_busy_pipeline_polls_without_permission() {
-        let get_poll_duration = |(percentages, measured_percentage): ([Load; 4], Load)| {
+        // Each pair has the percentages of the last window and of the mean.
+        let get_poll_duration = |loads: [(Load, Load); 4]| {
             let now = Instant::now();
-            let build_load = |percentage| {
+            let build_load = |(percentage, mean_percentage)| {
                 let load = percentage * PERCENT;
-                LoopLoad::new(&[TaskLoad { id: TaskId(1), volume: VolumeId(1), load }])
+                let mut sum =
+                    LoopLoad::new(&[TaskLoad { id: TaskId(1), volume: VolumeId(1), load }]);
+                sum.mean_load = mean_percentage * PERCENT;
+                sum
             };
-            let mut loads = percentages.map(build_load);
-            loads[0].measured_load = measured_percentage * PERCENT;
             let mut policy = create_policy(now);
             policy.record_wait(now, STAGE_POLL_DURATION);
-            policy.record_load(now, LoopIndex(0), &Balancer::new(loads.into()));
+            policy.record_load(now, LoopIndex(0), &Balancer::new(loads.map(build_load).into()));
             policy.get_poll_deadline(now).map(|deadline| deadline - now)
         };
-        for stage in [([70, 90, 0, 0], 70), ([40, 60, 60, 0], 20)] {
+        let (idle, light, busy) = ((0, 0), (40, 20), (60, 60));
+        for stage in [[busy, busy, busy, idle], [light, light, light, busy]] {
             assert_eq!(get_poll_duration(stage), Some(STAGE_POLL_DURATION), "{stage:?}");
         }
-        for other in [([70, 40, 0, 0], 70), ([40, 40, 40, 40], 40), ([40, 60, 60, 0], 2)] {
+        for other in [
+            [busy, light, light, idle],
+            [(90, 90), (90, 90), idle, idle],
+            [light, light, light, (90, 35)],
+            [(40, 2), busy, busy, busy],
+        ] {
             assert_eq!(get_poll_duration(other), None, "{other:?}");
         }
     }

@@ -224,13 +224,12 @@ impl Scheduler {
 
     fn balance_load(&mut self, now: Instant) {
         let Some(mut sample) = self.load_meter.poll_sample(now) else { return };
-        let measured_load = sample.task_loads.iter().map(|task| task.load).sum();
         for task in &mut sample.task_loads {
             task.load = task.load.max(self.tasks.get(&task.id).map_or(0, |entry| entry.min_load));
         }
         let mut loads = self.loops.list_loads(now);
         loads[self.index.0] = LoopLoad::new(&sample.task_loads);
-        loads[self.index.0].measured_load = measured_load;
+        loads[self.index.0].mean_load = sample.mean_load;
         loads[self.index.0].may_poll = self.poller.policy.is_polling_allowed(now);
         let mut balancer = Balancer::new(loads);
         let _ = self.loops.has_many_light_volumes.fetch_update(

@@ -2,6 +2,8 @@
 
 use std::time::{Duration, Instant};
 
+use pipevol_io::MeanLoad;
+
 /// One subtask would be three quarters busy at 256,000 writes/s.
 const OFFLOADED_CHANNEL_COUNT: usize = 2;
 /// The channels outlast a shorter pause of the load.
@@ -11,8 +13,6 @@ const DIAL_INTERVAL: Duration = Duration::from_secs(1);
 /// The channels take turns while their subtasks together have this share of a core. Taking turns adds a few percent
 /// to that load, so the decision does not oscillate.
 const MIN_ALTERNATING_LOAD: f32 = 0.88;
-/// The time constant of its mean.
-const MEAN_LOAD_DURATION: Duration = Duration::from_millis(48);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ChannelChange {
@@ -24,8 +24,7 @@ pub struct ChannelPolicy {
     min_channel_count: usize,
     needed_until: Instant,
     next_dial_at: Instant,
-    mean_load: f32,
-    load_recorded_at: Instant,
+    mean_load: MeanLoad,
 }
 
 impl ChannelPolicy {
@@ -34,23 +33,19 @@ impl ChannelPolicy {
             min_channel_count,
             needed_until: now,
             next_dial_at: now,
-            mean_load: 0.0,
-            load_recorded_at: now,
+            mean_load: MeanLoad::new(now),
         }
     }
 
     /// `busy_duration` is the time that the link's subtasks have worked since the previous call.
     pub fn record_load(&mut self, now: Instant, busy_duration: Duration) {
-        let elapsed = now - std::mem::replace(&mut self.load_recorded_at, now);
-        let period = elapsed.max(MEAN_LOAD_DURATION);
-        self.mean_load *= 1.0 - elapsed.div_duration_f32(period);
-        self.mean_load += busy_duration.div_duration_f32(period);
+        self.mean_load.record_work(now, busy_duration);
     }
 
     /// Whether the further channels take only the backlog of the first. Configured channels always take turns,
     /// because a network that limits each connection leaves its backlog in the socket.
     pub fn prefers_first_channel(&self) -> bool {
-        self.min_channel_count == 0 && self.mean_load < MIN_ALTERNATING_LOAD
+        self.min_channel_count == 0 && self.mean_load.get_core_count() < MIN_ALTERNATING_LOAD
     }
 
     /// `is_offloaded`: the link has subtasks. `channel_count` includes the channels that are joining.
