@@ -4,12 +4,15 @@
 Pass `trace_run_queues.py SECONDS` to `measure_event_loops.py --command`. See journal/slow-writes.md.
 """
 
+import contextlib
+import functools
 import re
 import subprocess
 import sys
 import tempfile
 from collections import Counter, defaultdict
 from collections.abc import Iterator
+from pathlib import Path
 
 MIN_PAUSE_S = 0.0008
 LINE = re.compile(r"\s*\[(\d+)\]\s+([\d.]+):\s+sched:(\w+):\s*(.*)")
@@ -33,7 +36,13 @@ def record_events(duration_s: str) -> Iterator[tuple[str, ...]]:
     return (match.groups() for match in matches if match)
 
 
-def shorten_name(name: str) -> str:
+@functools.cache
+def shorten_name(name: str, thread: str) -> str:
+    """Names a node's other threads by its role."""
+    with contextlib.suppress(OSError):
+        arguments = Path(f"/proc/{thread}/cmdline").read_text().split("\0")
+        if arguments[0].endswith("pipevol") and not name.startswith(("event", "disk")):
+            return "client" if arguments[1] == "bench" else arguments[1][:7]
     return {"event": "loop", "swapp": "idle", "pipev": "client"}.get(name[:5], name[:7])
 
 
@@ -46,7 +55,7 @@ def main() -> None:
     for core, time_text, event, details in record_events(sys.argv[1]):
         now = float(time_text)
         if event == "sched_wakeup" and (wakeup := WAKEUP.match(details)):
-            name, target = shorten_name(wakeup[1]), running[int(wakeup[3])]
+            name, target = shorten_name(wakeup[1], wakeup[2]), running[int(wakeup[3])]
             placements[f"{name}>{target}"] += 1
             start, cause = waits.get(wakeup[2], (now, ""))
             if cause == "blocked" and now - start > MIN_PAUSE_S:
@@ -54,7 +63,7 @@ def main() -> None:
             waits[wakeup[2]] = (now, f"woken>{target}")
         elif switch := SWITCH.match(details):
             _, thread, state, next_name, next_thread = switch.groups()
-            name = running[int(core)] = shorten_name(next_name)
+            name = running[int(core)] = shorten_name(next_name, next_thread)
             if state[0] in "RD":
                 waits[thread] = (now, "blocked" if state[0] == "D" else f"preempted>{name}")
             else:

@@ -5,8 +5,9 @@
 The target is 256,000 writes/s at a p99 under 2 ms. Commit f90d459 had 3 to 4 ms there, and 4 to 5 ms at 200,000, with a p50 near 1 ms. A miss with such a median consists of
 distinct events, and [earlier trials](one-shard.md) could only guess at them.
 
-**Result.** With one shard, 256,000 writes/s have a p50 of 0.7 ms on 13.3 cores. The p99 was 1.1 to 2.0 ms in 10 of 12 uniform trials with the final overflow limit, and 6.1 and 18.6 in the others. With zipf addresses it was
-1.15, 4.81 and 7.21. **The target therefore holds in most short trials, and not in all.** The final combination of constants was not timed.
+**Result.** In trials of 10 s, 256,000 writes/s had a p99 of **0.66, 0.72 and 6.64 ms,** and **0.70, 0.75 and 0.87 ms** with zipf addresses, at a p50 of 0.35 ms on 14.4 cores. The miss was a new cluster's first trial, on code
+whose staging ring still [grew in long steps](large-volumes.md). 320,000 writes/s had 1.04 and 1.12 ms in trials of 3 s, and 400,000 did not hold. The main gain is that [a busy volume's threads never sleep](#threads-that-keep-their-cores).
+[The final rule](#the-cost-at-lower-rates) for when they poll was not timed on an idle VM here; docs/performance.md has the release's figures.
 
 ## The tracer
 
@@ -39,13 +40,15 @@ latency was last normal. It prints four lines for a trial:
 ## Method
 
 Each series had its own 32-core Zen 3 VM. Trials ran the main job on an aged volume of 2 GiB, with TLS and three copies on tmpfs, and their variants alternated in one executable. Compare figures only
-within a series. `experiments/slow-write-switches.patch` has the switches of series C, and applies to 51f3b1db after the tracer's patch.
+within a series. `experiments/slow-write-switches.patch` has the switches of series C, and applies to 51f3b1db after the tracer's patch. The patches of D and E include the tracer, and a script with their commands.
 
 | Series | Code | Trials | The host withheld |
 |---|---|---|---|
 | A | 7ea75450 | 2 s | 0.2 to 2.3 cores in most trials |
 | B | As 2d0b5f45 | 2 s | 0.01 to 0.07 cores, and up to 0.5 in a few |
 | C | As 51f3b1db | 3 s from 200,000 writes/s, and otherwise 2 s | Up to 0.04 cores, and 0.05 to 0.13 where a figure has an asterisk |
+| D | f9d8bb59 with `experiments/core-placement-switches.patch` | 5 s | Up to 0.03 cores |
+| E | a655fe05 with `experiments/stage-polling-switches.patch` | 10 s at 256,000 writes/s without a neighbour, and otherwise 3 s | Up to 0.03 cores, and 0.2 to 5 in the trials with light volumes |
 
 **One pause of 6 ms decides the p99 of such a trial.** A shard's peak is about 400,000 writes/s, so at 256,000 the backlog of a pause lasts 1.8 times as long again. That much withheld time is 0.003 cores, which
 `/proc/stat` cannot show.
@@ -155,34 +158,133 @@ A traced burst allocates about 36 buffers of 1 MiB and starts several threads, a
 In series B two shards took 16.1 cores at 256,000 writes/s, with 86,000 switches a second, and one took 13.6 to 13.9 with 30,000 at most. At 80,000 writes/s their p99 was 2.3 ms, and that of one shard 2.1 to 2.2. One shard also
 lets [light volumes](light-volumes.md) pair their writes. The price is the closed loop: [two shards](one-shard.md#one-shard-or-two) had 140,000 to 165,000 writes/s at depth 64, and read faster at every depth.
 
+## Threads that keep their cores
+
+### Who takes the core
+
+`experiments/trace_run_queues.py` reads the kernel's wake-ups and switches. In 2.5 s at 256,000 writes/s (series D), the loops slept and woke 45,000 times, and **one wake-up in eight went to a core that was in use,** although half of the
+cores were idle. The VM's kernel has a setting `sched_vcpu_pack` that mainline Linux lacks. By its name it packs threads on purpose; I did not vary it, so other kernels may do better.
+
+| The waiting thread | Behind | Waits above 0.8 ms | Their sum, ms | The longest, ms |
+|---|---|---|---|---|
+| A loop that woke | Another loop | 2; 8 | 2; 21 | 1.2; 3.6 |
+| A loop that woke | A Tokio thread | 0; 114 | 0; 277 | 3.8 |
+| The client, when it woke | A Tokio thread | 1; 24 | 1; 79 | 1.5; 5.5 |
+| A loop that was running | A Tokio thread | 0; 5 | 0; 14 | 3.8 |
+
+The cells are from two consecutive trials, with a p99 of 2.0 and 5.6 ms under the trace. The loops' yields have made their waits for each other short. The damage comes from any other thread that computes for a whole tick, and it hits a thread that
+wakes twenty times as often as one that runs. The short time slice does not make the waking loop preempt it. That Tokio thread was probably the one that [resizes the staging ring](large-volumes.md), but a guest's would do the same.
+
+### Priorities, affinity and polling
+
+Series D, 256,000 writes/s, each change by itself. The first round followed the volume's ageing, and its first four trials all had long pauses, so those figures, in brackets, compare nothing.
+
+| Variant | p50, ms | p99, ms | p99.9, ms | Cores |
+|---|---|---|---|---|
+| Unchanged | 0.64–0.74 | (15.5), 1.20, 1.18 | (19.9), 3.4, 1.7 | 12.7–14.2 |
+| A heavy volume's tasks are not packed | 0.66–0.71 | (14.7), 1.16, 1.06 | (18.6), 5.7, 1.4 | 12.8–14.1 |
+| The loops at nice -10 | 0.65–0.72 | (5.8), 1.14, 1.21 | (8.5), 1.6, 3.6 | 12.6–13.8 |
+| The loops at real-time priority | 0.67–0.73 | (37), 45, 42 | (44), 48, 47 | 12.2–13.0 |
+| Each busy loop pinned to its own core, by lock files | 0.67–0.70 | 2.20, 1.52, 1.36 | 7.5, 8.2, 4.6 | 12.5–12.8 |
+| It pins itself, and changes its core after 200 µs of long yields | 0.69–0.70 | 2.50, 1.57, 1.27 | 5.6, 2.7, 2.4 | 12.6–12.9 |
+| It only changes its core | 0.67–0.75 | 1.61, 1.76, 2.42 | 6.8, 6.2, 8.3 | 12.7–13.1 |
+| The client has the short time slice | 0.61–0.71 | 3.07, 1.45, 1.17 | 11.5, 5.8, 4.7 | 12.8–13.0 |
+| The client polls | 0.67–0.69 | 1.31, 1.42, 1.26 | 6.7, 4.7, 6.1 | 12.8–13.1 |
+| **All busy loops poll for 1 ms,** without a budget for long yields | 0.51–0.61 | 1.01, 1.32, 0.95 | 2.4, 5.0, 1.2 | 14.6–14.7 |
+| That, no packing, pinning, and a pinned client that polls | 0.55–0.61 | 0.95, 1.04, 0.90 | 1.2, 5.4, 1.2 | 14.6–14.8 |
+
+- **Real-time priority was my first guess, and is the worst row.** It had helped [beside a rebuild](copy-tail.md), where no loop polls. A polling real-time thread does not yield to a normal one. The pauses of about 50 ms match the share that the
+  kernel's fair server then gives to the starved thread, and traces on a busy VM showed single loops stopped for 52 ms. The systemd unit keeps `RestrictRealtime`.
+- **Pinning, the best row of series B, gained nothing.** A pinned thread that sleeps can still find another on its core, and can then not leave.
+- **The old polling rule had three holes.** The shard's task and the tmpfs writes were near its limit of 45%, and so did not always poll. Any pause above 0.3 ms put all other stages to sleep, and one above 0.9 ms kept
+  them from polling at their next wait. One pause thus caused a dozen wake-ups, each a chance for the next.
+- **Packing moved a heavy volume's tasks** onto any idle loop with a lower index: 15 moves in 3 s, each to a sleeping thread with an empty buffer pool. That has no measured gain of its own, but the moves gained nothing either.
+- **The load generator** slept for intervals of 4 µs, which the kernel made 50 or more. In the worst traced trial, 56% of the slow writes followed its own waits for a core. Above 125,000 requests/s it now polls, and sends every 30 µs.
+  Latency still counts from the scheduled send. A real client that sleeps keeps this exposure.
+
+Series E has the product's version of these changes, which keeps the budget for long yields:
+
+| Load | Variant | p50, ms | p99, ms | p99.9, ms | Cores |
+|---|---|---|---|---|---|
+| 256,000/s for 10 s | Before | 0.44 | 11.4, 0.81, 1.12 | 23, 1.1, 4.8 | 13.1–13.8 |
+| | **After** | 0.35–0.39 | 6.64, 0.72, 0.66 | 10, 4.5, 1.0 | 14.4–15.2 |
+| | **After, zipf** | 0.34–0.36 | 0.75, 0.87, 0.70 | 6.2, 8.0, 1.5 | 14.4–14.5 |
+| 256,000/s for 3 s, beside `experiments/compute_periodically.py` | Before | 0.42–0.46 | 1.48, 0.95, 1.03 | 2.8, 3.2, 1.6 | 12.9–13.0 |
+| | The loops poll | 0.35–0.37 | 3.92, 1.74, 0.60 | 9.5, 4.6, 0.8 | 14.3–14.6 |
+| | And are not packed | 0.33–0.39 | 0.72, 4.28, 0.61 | 1.5, 12.6, 1.1 | 14.3–14.6 |
+| | **And the client polls** | 0.31–0.38 | 0.83, 0.70, 0.59 | 3.8, 0.9, 0.8 | 14.3–14.6 |
+| | And no budget for long yields | 0.30–0.37 | 0.75, 0.68, 0.52 | 2.9, 1.0, 0.7 | 14.3–14.5 |
+| | Instead, no yields and nice -10 | 0.32–0.35 | 0.63, 0.73, 0.59 | 1.0, 4.8, 0.8 | 14.2–14.4 |
+
+Polling lowers the median and the ordinary p99 by a fifth to a third, for 1.3 cores. **These trials do not prove that it makes long pauses rarer:** beside the neighbour and with the sleeping client, two of six trials were worse than any before, and with
+the polling one, none of nine. That VM was also faster than the one of series D, and held the rate before the change in two of three trials. The last two rows are no better than the product, and would cost a protection or a privilege.
+
+Writes at depth 64 rose from 193,000 and 191,000/s to 227,000 and 208,000, on 14.1 cores against 12.9 and 13.6. Eight batches of 8 writes, instead of four of 16, gave 217,000 and 220,000.
+
+### The cost at lower rates
+
+The first rule polled whenever one loop had 45% in a window of 8 ms. Peaks can meet that at lower rates too. In single trials, 128,000 writes/s took 10.0 cores against 7.1, and 80,000 took 5.2 and 4.7 against 3.6, for the same p99.
+Those at 80,000 followed higher loads, whose subtasks may have remained.
+The rule now needs a mean of 40% over 64 ms, and three loops. In traces, a replica's busiest loop had 48 to 62% at 256,000 writes/s, and the controller's had 33% when it offloaded at 80,000. Rates near 128,000 can fall on either side.
+
+### Channels that take turns again
+
+At 400,000 writes/s one channel is saturated, so the overflow's backlog of 1 MiB is permanent. The channels now take turns once their subtasks together have 88% of a core.
+
+| Series | 400,000 writes/s | p50, ms | p99, ms | Cores |
+|---|---|---|---|---|
+| D | Overflow | 1.53 | 17.7 | 16.9 |
+| D | Turns; the same, traced | 0.84; 0.55 | 9.9; 1.30 | 21.1; 20.5 |
+| E | Overflow | 1.05, 8.25 | 7.2, 65 | 16.0, 14.7 |
+| E | **Turns above 88%** | 0.57, 0.68 | 25.5, 27.5 | 18.8, 18.0 |
+
+In series E, 320,000 writes/s had a p50 of 0.41 ms and a p99 of 1.12 and 1.04 ms on 14.6 cores, so one channel served it. The peak at depth 1,024 was 454,000 writes/s, 499,000 with a socket buffer of 1 MiB in the client,
+and 485,000 on four connections, in one trial each. At an offered 400,000, that socket buffer had gained nothing in series D.
+
+### What did not help a burst, or the light volumes
+
+After 3 s of idle time, 100 ms at 80,000 writes/s had a p99 of 5.1 ms in series D, and of 13 and 26 ms in series E. It was 13 and 22 ms if channels opened only after 200 ms, 14 and 18 without any offloading, and 9 and 27 if
+the buffer pools kept their memory. **So neither thread starts, nor handshakes, nor the pools are the main cause.** What remains is the first touch of other memory, which this VM returns to its host when it is free. I did not confirm that.
+
+Fourteen light volumes beside a saturating one had a p99 of 5.6 and 6.8 ms in series E. With the busy loops in the idle scheduling class it was 4.5 and 5.1 ms, at three quarters of their rate. Yields every 50 µs, polling despite
+contention and nice -10 for the light loops gave 5.5 to 10.7 ms. The host withheld up to 5 cores in those trials, so they decide nothing, and [that issue](light-volumes.md#beside-a-saturating-volume) stays open.
+
 ## Where the time goes
 
-One shard at 256,000 writes/s, in the last traced trial of series C. It differs from the final code by its batches of 128 KiB.
+Traced trials of 3 s in series D. The last two columns have the polling, the placement and the client of today's product, but also pinned threads. The traces of series E did not run.
 
-| | |
-|---|---|
-| Cores, and the counted limit of 18 µs a write | 13.5, and 4.6 |
-| The typical write, and the p99 | 0.78 ms, and 1.23 ms |
-| The controller's time in turns | The connection 58%, the shard 50%, and three channels 64 to 70% each |
-| A replica's | Its channel 65%, the store 56%, the tmpfs writes 46% and the journal 10% |
-| Working, and polling | About 8.4 cores, and about 5 |
-| Why the last were last | No large pause: rises of 0.4 to 1.2 ms, spread over the client (27%), the store (24%) and the channels |
+| | 256,000/s before | 256,000/s | 400,000/s |
+|---|---|---|---|
+| Cores; the counted limit of 18 µs a write | 13.0; 4.6 | 14.7; 4.6 | 20.5; 7.2 |
+| The typical write; the p99, ms | 0.73; 6.03 | 0.41; 0.68 | 0.55; 1.30 |
+| Time in turns, %: the connection; the shard | 62; 44 | 61; 40 | 76; 61 |
+| The controller's channels | Three at 61 to 72 | Three at 59 to 69 | Six at 41 to 72 |
+| A replica's channels; its store; its tmpfs writes | 62; 52; 43 | 48; 45; 33 | 50 and 59; 60; 58 |
+| Working; polling and waking, cores | 7.8; 5.2 | 6.8; 7.9 | 11.9; 8.6 |
+| Why the last were last | The client (56%) and a channel (42%) waited 3 to 5.5 ms to run | Page faults of a store (22%, 1.7 ms), and rises of 0.3 to 0.6 ms everywhere | Rises of 0.5 to 1.8 ms in the client (39%) and the channels |
 
-| Stage | Median, µs | Mean of the slowest 1%, µs |
-|---|---|---|
-| The client is late | 80 | 150 |
-| In the client's socket | 100 | 150 |
-| Hashing, and the way to the shard | 30 | 60 |
-| The way to the channel | 30 | 100 |
-| Encryption, TCP and decryption | 200 | 380 |
-| Verification, the copy to the ring, and the way to the store | 50 | 180 |
-| The store | 40 | 120 |
-| Its answer | 50 | 90 |
-| The reply, and the client's wake-up | 90 | 150 |
+Each stage has its median, and the mean of the slowest 1%, in µs:
+
+| Stage | 256,000/s before | 256,000/s | 400,000/s |
+|---|---|---|---|
+| The client is late | 80; 4,420 | 20; 20 | 20; 510 |
+| In the client's socket | 90; 140 | 60; 100 | 60; 140 |
+| Hashing, and the way to the shard | 40; 60 | 20; 30 | 20; 30 |
+| The way to the channel | 30; 200 | 10; 40 | 20; 70 |
+| Encryption, TCP and decryption | 180; 1,430 | 120; 210 | 150; 320 |
+| Verification, the copy to the ring, and the way to the store | 60; 1,000 | 20; 240 | 60; 260 |
+| The store | 40; 60 | 20; 100 | 40; 70 |
+| Its answer | 50; 80 | 30; 60 | 40; 50 |
+| The reply, and the client's wake-up | 80; 190 | 60; 90 | 70; 130 |
+
+A client whose queue is full is late too, so the first row also shows the backlog of other stages. At the peak of series D, 391,000 writes/s, the kernel's copies took 50% of the client's core, 28% of the connection's and 35% of a
+controller's channel, where AES-GCM took 17 to 22%. No function of pipevol had more than 4% of any thread.
 
 ## What stands in the way
 
-- **Of a p99 under 2 ms in every trial.** Single pauses of 4 ms or more. In the worst traced trial of series C, a store waited 8.1 and 4.4 ms for a core behind a thread outside the event loops, which explained 83% of
-  the slow writes; that trial had no yields. The trials with 6 to 19 ms were not traced, so their cause is not known.
-- **Of 512,000 writes/s.** In a trial of series A at 400,000, the connection's task was 74 to 86% busy, the client 60 to 81%, and the store and the tmpfs writes 61 to 81%. None of them can be divided further for one connection and one shard.
-- **Of twice the counted limit.** The work alone takes 1.8 times the limit, and polling the rest. Sleeping instead saved little (13.3 to 14.5 cores when the channels took turns), because the wake-ups cost as much.
+- **Of a p99 under 2 ms in every trial.** The first 10 to 30 s after a volume's ageing: the first trials of series D and E had a p99 of 6 to 15 ms in every variant. The staging ring's growth, which has since been divided into
+  short steps, is the likely cause. Later trials still have single pauses, as a p99.9 of up to 8 ms shows. A thread that the kernel wakes on a loop's core keeps that core for up to 4 ms.
+- **Of that p99 on a host that withholds CPU time.** Every write needs 12 threads, and a queue of 1,024 covers 4 ms. A longer pause of any one therefore stops all, and their pauses add up.
+- **Of 400,000 writes/s.** The peak is 454,000, so the backlog of a pause lasts seven times as long again, against 1.3 times at 256,000. One of five trials with both channels held it, at 1.30 ms.
+- **Of 512,000 writes/s.** One connection's task is 76% busy at 400,000, and half of the client's core copies into its socket. Four connections completed 488,000 and 497,000 of an offered 512,000, on 24 of the VM's 32 hardware threads.
+- **Of twice the counted limit.** The work takes 1.5 times the limit, and polling the rest. The tail is what that polling buys.
