@@ -3,7 +3,7 @@
 use std::fmt;
 use std::ops::Range;
 
-use bytes::{BufMut, Bytes};
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -25,13 +25,6 @@ pub fn append_range<T: Copy + Ord>(ranges: &mut Vec<Range<T>>, range: Range<T>) 
         Some(last) if range.start <= last.end => last.end = last.end.max(range.end),
         _ => ranges.push(range),
     }
-}
-
-/// Appends `source` in pieces that glibc copies with vector instructions. From 2,112 bytes on it can use `rep movsb`,
-/// which is many times slower on Zen 3 unless both addresses have the same alignment. See `journal/cpu-time.md`.
-#[inline]
-pub fn append_unaligned(destination: &mut impl BufMut, source: &[u8]) {
-    source.chunks(2048).for_each(|piece| destination.put_slice(piece));
 }
 
 /// XXH3-64. A CRC cannot distinguish blocks that end in their own CRC.

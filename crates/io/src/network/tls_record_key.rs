@@ -6,7 +6,7 @@ use std::io;
 use rustls::ConnectionTrafficSecrets;
 
 use super::record_cipher::{CipherLibrary, NONCE_BYTES, RecordCipher, TAG_BYTES};
-use super::tls_records::{APPLICATION_DATA, HEADER_BYTES, RECORD_ALIGNMENT, create_tls_error};
+use super::tls_records::{APPLICATION_DATA, HEADER_BYTES, create_tls_error};
 
 /// The start of a nonce is fixed. TLS 1.2 sends its end before the ciphertext.
 const SALT_BYTES: usize = 4;
@@ -56,9 +56,6 @@ impl RecordKey {
             RecordFormat::Tls12 => content_type,
             RecordFormat::Tls13 => {
                 output.push(content_type);
-                let record_bytes = output.len() - start + TAG_BYTES;
-                let padding_bytes = record_bytes.next_multiple_of(RECORD_ALIGNMENT) - record_bytes;
-                output.resize(output.len() + padding_bytes, 0);
                 APPLICATION_DATA
             }
         };

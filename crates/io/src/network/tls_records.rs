@@ -10,25 +10,17 @@ use std::io::{self, IoSlice};
 use std::os::fd::BorrowedFd;
 
 use bytes::{Buf, BytesMut};
-use pipevol_protocol::append_unaligned;
 use rustls::kernel::KernelConnection;
 use rustls::{AlertDescription, ExtractedSecrets, ProtocolVersion};
 
-use super::record_cipher::TAG_BYTES;
 use super::stream::{SocketProgress, create_closed_error, receive_bytes, send_slices};
 use super::tls_record_key::{RecordFormat, RecordKey, TrafficSecrets};
 
 pub(super) const HEADER_BYTES: usize = 5;
 const MAX_PLAINTEXT_BYTES: usize = 1 << 14;
 pub(super) const MAX_RECORD_BYTES: usize = HEADER_BYTES + MAX_PLAINTEXT_BYTES + 256;
-/// A sent TLS 1.3 record is padded to a multiple of this, and starts at such an address in both directions. The
-/// kernel's pages then have the same alignment, without which its copies are many times slower on Zen 3. See
-/// `journal/cpu-time.md`.
-pub(super) const RECORD_ALIGNMENT: usize = 64;
-/// The most content of a sent record, which then needs no padding.
-const MAX_CONTENT_BYTES: usize = MAX_PLAINTEXT_BYTES - HEADER_BYTES - 1 - TAG_BYTES;
 /// The plaintext of one system call. Its ciphertext stays in the CPU cache until it is sent.
-const MAX_BATCH_BYTES: usize = 32 * MAX_CONTENT_BYTES;
+const MAX_BATCH_BYTES: usize = 32 * MAX_PLAINTEXT_BYTES;
 /// Below the limit of 2^24.5 for AES-GCM (RFC 8446, section 5.5).
 const MAX_RECORDS_PER_KEY: u64 = 1 << 23;
 
@@ -137,12 +129,7 @@ impl RecordLayer {
 
     fn seal_batch(&mut self, slices: &[IoSlice<'_>]) -> io::Result<SealedBatch> {
         let mut records = SEND_BUFFER.take();
-        let plaintext_bytes = MAX_BATCH_BYTES.min(slices.iter().map(|slice| slice.len()).sum());
         records.clear();
-        // The spare record covers the overhead of all others, so the buffer keeps its address.
-        records.reserve(plaintext_bytes + MAX_RECORD_BYTES);
-        let sent_bytes = records.as_ptr().align_offset(RECORD_ALIGNMENT);
-        records.resize(sent_bytes, 0);
         // TLS 1.2 has no key update.
         let is_key_exhausted = self.send_key.format == RecordFormat::Tls13
             && self.send_key.sequence >= MAX_RECORDS_PER_KEY;
@@ -153,20 +140,21 @@ impl RecordLayer {
             (self.send_key, self.is_key_update_requested) =
                 (RecordKey::new(RecordFormat::Tls13, secrets)?, false);
         }
+        let plaintext_bytes = MAX_BATCH_BYTES.min(slices.iter().map(|slice| slice.len()).sum());
         let (mut slices, mut remainder) = (slices.iter(), &[][..]);
-        for offset in (0..plaintext_bytes).step_by(MAX_CONTENT_BYTES) {
+        for offset in (0..plaintext_bytes).step_by(MAX_PLAINTEXT_BYTES) {
             self.send_key.seal_record(&mut records, APPLICATION_DATA, |output| {
-                let end = output.len() + MAX_CONTENT_BYTES.min(plaintext_bytes - offset);
+                let end = output.len() + MAX_PLAINTEXT_BYTES.min(plaintext_bytes - offset);
                 while output.len() + remainder.len() < end {
-                    append_unaligned(output, remainder);
+                    output.extend_from_slice(remainder);
                     remainder = slices.next().expect("the slices hold plaintext_bytes");
                 }
                 let (head, tail) = remainder.split_at(end - output.len());
-                append_unaligned(output, head);
+                output.extend_from_slice(head);
                 remainder = tail;
             });
         }
-        Ok(SealedBatch { records, sent_bytes, plaintext_bytes })
+        Ok(SealedBatch { records, sent_bytes: 0, plaintext_bytes })
     }
 
     /// May exceed `limit_bytes` by up to two records, but never the capacity of `buffer`.
@@ -178,7 +166,7 @@ impl RecordLayer {
     ) -> io::Result<SocketProgress> {
         let mut is_exhausted = false;
         if self.surplus.is_empty() {
-            let required_bytes = RECORD_ALIGNMENT + self.partial_record.len() + MAX_RECORD_BYTES;
+            let required_bytes = self.partial_record.len() + MAX_RECORD_BYTES;
             if buffer.capacity() - buffer.len() >= required_bytes {
                 return self.receive_records(socket, buffer, limit_bytes);
             }
@@ -206,12 +194,10 @@ impl RecordLayer {
             return Err(create_closed_error());
         }
         let start = buffer.len();
-        let gap_bytes = buffer.as_ptr_range().end.align_offset(RECORD_ALIGNMENT);
-        buffer.resize(start + gap_bytes, 0);
         buffer.extend_from_slice(&self.partial_record);
         let limit_bytes = limit_bytes.max(MAX_RECORD_BYTES).min(buffer.capacity() - buffer.len());
         let result = receive_bytes(socket, buffer, limit_bytes).and_then(|received| {
-            let byte_count = self.open_records(&mut buffer[start..], gap_bytes)?;
+            let byte_count = self.open_records(&mut buffer[start..])?;
             let is_exhausted = received.is_exhausted && !self.is_receive_closed;
             Ok(SocketProgress { byte_count, is_exhausted })
         });
@@ -220,10 +206,10 @@ impl RecordLayer {
         result
     }
 
-    /// Moves the application data of all complete records from `record_start` on to the start of `bytes`
-    /// while it decrypts them, and returns its length.
-    fn open_records(&mut self, bytes: &mut [u8], mut record_start: usize) -> io::Result<usize> {
-        let mut plaintext_end = 0;
+    /// Moves the application data of all complete records to the start of `bytes` while it
+    /// decrypts them, and returns its length.
+    fn open_records(&mut self, bytes: &mut [u8]) -> io::Result<usize> {
+        let (mut plaintext_end, mut record_start) = (0, 0);
         while !self.is_receive_closed
             && let Some(&header) = bytes[record_start..].first_chunk()
         {

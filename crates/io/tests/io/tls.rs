@@ -82,25 +82,9 @@ async fn both_directions_continue_after_each_key_update() {
         client.flush().await.unwrap();
         assert_eq!(server.read_u64().await.unwrap(), value);
         server.write_u64(value).await.unwrap();
-        // The key update and the value each take one record, which is padded to 64 bytes.
-        assert_eq!(client.get_ref().0.peek(&mut [0; 200]).await.unwrap(), 2 * 64);
+        // Each record adds 22 bytes, and a key update has 5.
+        assert_eq!(client.get_ref().0.peek(&mut [0; 100]).await.unwrap(), 2 * 22 + 5 + 8);
         assert_eq!(client.read_u64().await.unwrap(), value);
-    }
-}
-
-#[tokio::test]
-async fn sent_records_are_multiples_of_64_bytes_that_rustls_opens() {
-    let (mut server, mut client) = connect_rustls_client(&CONFIGS).await;
-    // A record adds at least 22 bytes.
-    let cases =
-        [(1, 64), (42, 64), (43, 128), (16_362, 16_384), (16_363, 16_448), (16_384, 16_448)];
-    for (length, expected_bytes) in cases {
-        let (sent, mut received) = (build_pattern(length, length), vec![0; length]);
-        server.write_all(&sent).await.unwrap();
-        let record_bytes = client.get_ref().0.peek(&mut [0; 20_000]).await.unwrap();
-        assert_eq!(record_bytes, expected_bytes, "{length} bytes");
-        client.read_exact(&mut received).await.unwrap();
-        assert!(received == sent, "{length} bytes");
     }
 }
 

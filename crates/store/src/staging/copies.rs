@@ -3,7 +3,7 @@
 //! Recovery finds data only through a header. The store writes that in log order, so a copy is neither held nor
 //! replayed before then. A store that cannot use a copy stages the batch itself. See `journal/store-task.md`.
 
-use bytes::Bytes;
+use bytes::{BufMut, Bytes};
 use pipevol_protocol::{BLOCK_SIZE, BlockData, Message};
 
 use super::StagingRing;
@@ -66,9 +66,7 @@ impl StagingRing {
         };
         let header = region.take_blocks(1)?;
         let mut destination = region.as_mut();
-        sources
-            .iter()
-            .for_each(|bytes| pipevol_protocol::append_unaligned(&mut destination, bytes));
+        sources.iter().for_each(|bytes| destination.put_slice(bytes));
         let data = Bytes::from_owner(region);
         let mut remainder = data.clone();
         sources.iter_mut().for_each(|bytes| *bytes = remainder.split_to(bytes.len()));

@@ -287,9 +287,7 @@ impl StagingRing {
                 let header = region.take_blocks(header_blocks)?;
                 MutexGuard::unlocked(&mut state, || {
                     let mut destination = region.as_mut();
-                    data.for_each(|bytes| {
-                        pipevol_protocol::append_unaligned(&mut destination, bytes)
-                    });
+                    data.for_each(|bytes| destination.put_slice(bytes));
                 });
                 (header, Bytes::from_owner(region))
             }
