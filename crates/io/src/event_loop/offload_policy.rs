@@ -15,8 +15,8 @@ const WINDOW_DURATION: Duration = Duration::from_millis(16);
 const START_LOAD: f32 = 0.75;
 /// A task starts at once at this share of one window.
 const SATURATED_LOAD: f32 = 0.9;
-/// It stops when the task and its subtasks stay below this many cores for the whole hold time.
-const STOP_LOAD: f32 = 0.9;
+/// It stops when the task and its subtasks stay below this many cores for the whole hold time, by default.
+const DEFAULT_STOP_LOAD: f32 = 0.9;
 const MIN_HOLD_DURATION: Duration = Duration::from_millis(200);
 /// The hold time doubles up to this, whenever a stop is followed by a start within `RESTART_PERIOD`.
 const MAX_HOLD_DURATION: Duration = Duration::from_millis(12_800);
@@ -36,6 +36,7 @@ impl Sample {
 }
 
 pub struct OffloadPolicy {
+    stop_load: f32,
     /// Of the windows since the task last stopped offloading.
     mean_load: f32,
     window_start: Sample,
@@ -50,6 +51,7 @@ impl OffloadPolicy {
     /// `now` must precede the task's first turn.
     pub fn new(now: Instant) -> Self {
         Self {
+            stop_load: DEFAULT_STOP_LOAD,
             mean_load: 0.0,
             window_start: Sample { time: now, busy_duration: Duration::ZERO },
             window_duration: WINDOW_DURATION,
@@ -57,6 +59,12 @@ impl OffloadPolicy {
             hold_duration: MIN_HOLD_DURATION,
             stopped_at: None,
         }
+    }
+
+    /// `stop_load` should be a little below the cores that the task needs with subtasks for the work at which
+    /// it starts to offload. Otherwise a lower load keeps the subtasks of an earlier burst.
+    pub fn with_stop_load(self, stop_load: f32) -> Self {
+        Self { stop_load, ..self }
     }
 
     /// Call it in each turn. At the end of a window, it returns whether the task offloads in the next.
@@ -92,7 +100,8 @@ impl OffloadPolicy {
                 self.hold_start = Some(sample);
             }
             Some(start) if sample.time >= start.time + self.hold_duration => {
-                self.hold_start = (sample.compute_load_since(start) >= STOP_LOAD).then_some(sample);
+                self.hold_start =
+                    (sample.compute_load_since(start) >= self.stop_load).then_some(sample);
                 (self.stopped_at, self.mean_load) = (Some(sample.time), 0.0);
             }
             _ => {}
@@ -129,6 +138,16 @@ mod tests {
         assert!(!run_windows(&mut policy, [1.0, 2.5], 100).contains(&false));
         assert!(policy.poll_timeout().is_some());
         assert!(!run_windows(&mut policy, [0.5, 0.8], 100)[26..].contains(&true));
+    }
+
+    #[test]
+    fn moderate_load_after_a_burst_stops_offloading_only_below_the_stop_load() {
+        for (stop_load, is_offloading) in [(DEFAULT_STOP_LOAD, true), (1.05, false)] {
+            let mut policy = OffloadPolicy::new(Instant::now()).with_stop_load(stop_load);
+            run_windows(&mut policy, [1.0, 2.5], 100);
+            let decisions = run_windows(&mut policy, [0.6, 0.95], 100);
+            assert!(!decisions[26..].contains(&!is_offloading), "stop_load {stop_load}");
+        }
     }
 
     #[test]

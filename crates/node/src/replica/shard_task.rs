@@ -34,6 +34,8 @@ const MAX_DISK_ROUNDS_PER_TURN: usize = 2;
 const MAX_QUEUED_BYTES: usize = 16 << 20;
 /// For this long after a write, a completed writeback waits for the turn of the next one.
 const WRITEBACK_DEFERRAL: Duration = Duration::from_millis(4);
+/// A store that takes 0.6 cores alone takes 0.9 to 1 with its subtasks. See `journal/cpu-time.md`.
+const OFFLOAD_STOP_LOAD: f32 = 1.05;
 /// How long a closed link may take to send its last frames.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -142,7 +144,7 @@ impl ShardTask {
         Ok(Self {
             staging_hook,
             disk_queue: DiskQueue::new(context, monitor.directory.disk.clone(), config.key, guard)?,
-            offload_policy: OffloadPolicy::new(Instant::now()),
+            offload_policy: OffloadPolicy::new(Instant::now()).with_stop_load(OFFLOAD_STOP_LOAD),
             key: config.key,
             copy_connections: CopyConnections::new(context, dialer, config.key),
             shard: ReplicaShard::new(config),
