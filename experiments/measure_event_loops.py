@@ -29,7 +29,7 @@ CASE_HELP = """80k (a rate with 500 flushes/s), 15x2000 (volumes and their rate)
 read64, mixed64, commit, fio64, burst (after idle time), tenants (14 light volumes beside a closed loop),
 tenants160k (beside a rate)
 or idle. The suffixes /1 and /2 select a shard count, /v vhost-user-blk, /z zipf addresses, /m four
-connections, /e encryption and /l requests of 256 KiB.
+connections, /e encryption, /l requests of 256 KiB and /16K those of that size.
 A case that ends in `:a=1,b=2` runs only on the last
 executable, with those switches."""
 
@@ -63,7 +63,7 @@ class Cluster:
 
     def find_or_create_volume(self, name: str, size_mib: int, suffixes: list[str]) -> str:
         """Returns the arguments of `pipevol bench` for a volume that was filled."""
-        suffixes = [suffix for suffix in suffixes if suffix not in "zml"]
+        suffixes = [suffix for suffix in suffixes if suffix not in "zml" and suffix[-1] != "K"]
         name = "-".join([name, *suffixes])
         if name not in self.uris:
             shards = "".join(f"--shards {suffix}" for suffix in suffixes if suffix.isdigit())
@@ -106,6 +106,7 @@ class Cluster:
         self.age_volume(volume)
         bench = f"{self.client} {volume} {timing}" + " --connections 4" * ("m" in suffixes)
         bench += " --request-size 256K" * ("l" in suffixes)
+        bench += "".join(f" --request-size {suffix}" for suffix in suffixes if suffix[-1] == "K")
         if name.startswith("fio"):
             return [
                 (
