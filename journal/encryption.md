@@ -25,6 +25,8 @@ trims already do.
 AWS-LC was already linked for TLS, and has XTS in assembly, with vector AES where the CPU has AVX-512. Its safe Rust interface lacks that mode, so `xts.rs` makes five C calls. The RustCrypto route
 (`aes` with `xts-mode`) was not timed. The test vector comes from OpenSSL, through Python's `cryptography`.
 
+The cipher, its checksum and its buffer add about 4% to the CPU time of the main job. [cpu-time.md](cpu-time.md#encryption-at-rest) has the trials, and explains an earlier figure of 21%.
+
 ## Keys
 
 - The rules are sans-IO and must replay, so they draw no random numbers. Each term of a leader gets a random seed that is never stored, and a volume's key is the HMAC of its id.

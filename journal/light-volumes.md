@@ -151,7 +151,7 @@ Series B, in cores of all daemons, from one second of `experiments/account_cpu_t
 | Busy time of the threads | | The controller's 86, 85 and 45%; a replica's 80%, and its journal's 22% | |
 | Why the last were last | | 0.5 ms for the partner, and then three loops that are over 80% busy. Such a loop needs four times a pause to recover. | See [slow-writes.md](slow-writes.md) |
 
-**What stands in the way of 4.5 cores at 1.5 ms.** The two pull apart, and the measured curve passes above both: 4.7 cores at 2.7 to 3.1 ms, 5.3 at about 2.2 ms, 5.6 to 6.0 at 1.7 to 2.1 ms, and 10 to 11 at 1.6 to 2.0 ms.
+**4.5 cores at 1.5 ms.** The two pull apart, and the measured curve passes above both: 4.7 cores at 2.7 to 3.1 ms, 5.3 at about 2.2 ms, 5.6 to 6.0 at 1.7 to 2.1 ms, and 10 to 11 at 1.6 to 2.0 ms.
 The bare messages take 2.3 of the 5.3 cores, and 1.2 ms of the p99. The three journals take 0.65 for 1,500 flushes/s, and no function of the rest has 1%.
 
 **At 80,000 writes/s** nothing here applies, because no loop is shared. A yield every 60 µs gave 3.78, 3.89 and 3.65 cores at 3.12, 3.16 and 3.58 ms, against 5.65, 4.13 and 3.64 cores at 4.10, 2.36 and 2.42 ms (series C, two shards).
@@ -187,4 +187,22 @@ Fourteen volumes at 1,000 writes/s, which is too slow for pairs, beside a closed
 
 ## A commit at depth 1, and an idle volume
 
-Neither has a shared busy loop, so none of this applies to them. The commit was not timed again. It still polls the store's loop and the journal's on each replica. An idle cluster took 0.01 cores.
+Neither has a shared busy loop, so none of this applies to them. The commit was not timed again. It polled the store's loop and the journal's on each replica, until [the store ran a RAM disk's journal itself](cpu-time.md#the-journal-of-a-ram-disk). An idle cluster took 0.01 cores.
+
+## What stands in the way
+
+With the journal within the stores' turns, the 15 volumes take 5.43, 4.75 and 5.33 cores at a p99 of 3.87, 2.12 and 2.15 ms ([method](cpu-time.md#method)). Loops that pack to 58% and shed above 75% took 6.44, 5.83 and 6.16 cores at 2.29, 2.59 and 2.02 ms.
+So further loops cost a core and no longer buy any p99. These are µs for each write, from a profile of that code on a busy Zen 5 VM. Its samples sum to 4.4 cores, and the scheduler counted 5.0.
+
+| | The controller | Three replicas |
+|---|---|---|
+| TCP sends, with the loopback's receive path and their wake-ups | 17 | 17 |
+| The reply to the client, nearly all of it the wake-up of an idle virtual CPU | 10 | |
+| Receives | 9 | 5 |
+| Sleeping, `epoll_wait` and other system calls | 10 | 8 |
+| Writes to tmpfs, of which the journal and the log have 5 | | 11 |
+| User code, in which only the cipher and the allocator exceed 1 µs | 21 | 39 |
+| **Sum** | **67** | **80** |
+
+The first write of a pair waits 0.5 ms, which leaves 1 ms for a round trip through loops that are 80 to 90% busy. Sending each write at once, or using emptier loops, costs more cores than the target has.
+Sharing messages between volumes would help only where they have the same replica nodes, as they do in this benchmark and seldom do in a fleet.
