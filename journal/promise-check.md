@@ -406,3 +406,42 @@ Another model that wrote none of the product's mechanisms [read the last episode
 | 6e04b119 | Its ten episodes with clusters of releases 0.1 to 0.5, stopped and crashed | All opened whole, and then ran the main job. |
 | 6e04b119 | `scripts/test-disk-faults --rounds 4 power-loss` | Both loads passed, on ext4 and on xfs. |
 | ecad3dbc | Key rotations, missing keys and scheduled backups, after that commit's changes to the manager | 12 of 12 episodes passed. |
+
+## Keys, projects and the last speed work of 0.6.0
+
+A third model, which wrote no product code, compared the episodes with the manual. It also [tightened two earlier changes of the check](second-reading-promises.md#the-readers-own-commits).
+
+| Promise | Was | Now |
+|---|---|---|
+| No disk, staging ring, metadata file, backup or log holds an encrypted volume's plaintext or key | Two episodes searched the replicas for aligned plaintext, and none for a key. | Every episode with encrypted volumes unwraps their keys, and searches all files for them and for each written sector. |
+| A rotation works beside a migration, a backup and a restore, and outlasts older metadata | Only beside a clone, and with empty metadata | `rotate_key_beside_other_jobs` |
+| A wrong master key gives errors and never wrong data. The volume is still repaired. | No episode | `start_with_wrong_master_key` |
+| A quota holds under concurrent requests, and each request has its effect once across a change of leader | No episode | `exhaust_quotas` |
+| A token sees nothing of another project | No episode | The same, for lists, events and statistics |
+| A revocation is immediate, and survives crashes and old metadata | No episode | `revoke_tokens` |
+| A restore resumes after any crash, and is flushed when it ends | Only process faults, and no volume of several regions | `cut_power_during_restore`, `resume_restore_after_power_loss` |
+| A handover syncs every write before its `execve` | Taken from the product's log | `hand_over_unsynced_writes` |
+| A rebuild is right whatever happens to the links between replicas, and does not need them | New | `interrupt_rebuild_copies`, `rebuild_without_links_between_replicas` |
+| Polling loops that lose their cores, and members that lack CPU time, fail no request | New | `withhold_cpu_time` |
+| Snapshot groups match one instant | Covered | Unchanged |
+| A mapped device reconnects only to its own export | `follow_export_ids` covers the ids. | Unchanged. The kernel's driver needs the guest of `scripts/test-mapping`. |
+
+### Controls
+
+One build had five deliberate bugs.
+
+| Bug | Episode | Caught |
+|---|---|---|
+| The controller stores a volume's key with its exports | The search for keys | 3 of 3 encrypted episodes |
+| The manager ignores the revocations that nodes report | `revoke_tokens` | 2 of 2 |
+| A quota ignores the size of the request | `exhaust_quotas` | 2 of 2 |
+| A handover does not wait for its sync | `hand_over_unsynced_writes` | 2 of 2 |
+| A restore records its progress without a flush | `cut_power_during_restore` | **0 of 4** |
+| The same | `resume_restore_after_power_loss` | 4 of 4 |
+
+A restore resumes only at a region of 1 GiB, so no earlier episode had ever resumed one: their volumes have 32 MiB. The second episode was written for that miss.
+
+### Mistakes of the check
+
+- `exhaust_quotas` asked for `/v1/overview`, which a project's token may not read. It also took `placement_refused` for an error while one of three replica nodes was down, in 3 of 8 runs. That refusal must now have no effect, like a quota's.
+- The first form of the deliberate bug `trust-boot-id-in-salvage` was not caught. It had changed only one of the two conditions that each suffice.

@@ -73,3 +73,25 @@ Another model, which wrote none of the product and none of the changes above, re
 | 47510e45 adds episodes, and splits the saturating load's helpers | Stricter. Its unchecked second cut has been checked since 229659b1. | |
 
 `scripts/check-mutations` had stopped with an error since f63ecbba, which rewrote the line that one of its patterns names. So no later deliberate bug was tried. `scripts/test` now checks the patterns.
+
+## The commits after f9d8bb59
+
+The same model read each hunk that changes or removes a line of a test, a checker, the simulator or a test script, as it landed.
+
+| Change | Verdict |
+|---|---|
+| 1b76eec7 replaces `saturating_client_gets_channels_until_it_stops` with a test of one link | Stricter on the order of writes, and **looser** on the cause: the new test orders the offloading itself, so no short test shows that saturation opens channels. The promise check now counts those. |
+| 6f2f234a lets a target fetch its blocks | No rule is looser, but **the staleness checker did not see fetches**, so "a stale replica is no source" covered only relayed copies. It now checks each fetch's source, and `fetch-from-rebuilding-replica` shows that it can fail. |
+| 18201879 counts a delayed assignment as part of its fault | **Looser**, and right. Delayed messages and disk requests already counted. It ends with the injected delay, and its test bounds that from both sides. |
+| 88c9a7bd deletes an expected failure whose seed had changed | Looser until 2fed9ee5, which fixes that bug with scripted tests. |
+| 2fed9ee5, in the model | The durability of flushes gains a clause where it had required nothing. An image that lacks only an eviction's record now counts as rolled back. That permits its unflushed writes to be lost, as for any other old image, and a simulator test shows that the product reports that image. |
+| 2fed9ee5 rewrites the test of flush bounds | It follows the new rule, and still compares exactly. `flush-before-removal-record` shows that the rule on which it rests is tested. |
+| 3fddccbf gives the rebalancing test's disks a capacity | As strict. No assertion changed. |
+| 7cedcb11 expects a recovered restore to be complete and to have its name | This follows the fix. The data is still compared, and the cleanup must still spare the volume. |
+| 2535221c reads the controller hosts from a node's report instead of its assignments | Stricter, as it also counts them. |
+| 93174e7e compresses one block in 4 instead of one in 32 in the test of the sample | Looser for sparse data, and the limit on the size falls from 99% to 90%. Both commits are of one new feature, and no guarantee depends on it. |
+| 8c0fce05 and 85650b02 change the tests of polling and of allocation | They follow their designs, and add cases. |
+| af6648f5 accepts both versions of a disk identity in its fuzz test | As strict. Version 1 is valid input. |
+| 62962e6d makes the fleet page's test wait for the injected delay | Stricter. |
+| 76fee99c repeats a reader of `time-clones` that has completed no request | As strict. Each clone must still be read, within a timeout. |
+| New parameters, fields and moved functions in 824dbe03, 33e03b56, bd594f95, cf5e2e76, d9a73daa and 6267939f | No expected value changed. |

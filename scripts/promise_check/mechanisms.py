@@ -11,6 +11,8 @@ LOG_TEXTS = {
     "paired writes": "connection starts to pair writes",
     "spooled backlog": "backlog has no spool page",
     "deferred eviction": "other controllers reach its removed member",
+    "direct copy": "repair stores fetched blocks",
+    "relay after a failed direct copy": "copy is relayed after a failed fetch",
     "paused rebuild": "rebuild is paused for a more urgent one",
     "handover": "step=Stop",
     "cancelled handover": "handover is cancelled",

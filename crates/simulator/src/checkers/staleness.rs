@@ -30,6 +30,12 @@ impl StalenessChecker {
         link: LinkKey,
         request: &Request,
     ) -> CheckResult {
+        if let Request::Fetch(fetch) = request
+            && !self.is_rebuilt(fetch.source.disk, link.key, link.epoch)
+        {
+            return CheckerKind::Staleness
+                .report_violation(format!("{fetch:?} names a stale replica: {link:?}"));
+        }
         let Request::Store(request) = request else { return Ok(()) };
         let (store, commits) =
             ((link.disk, link.key, link.epoch), observations.list_commits(link.key.volume));
