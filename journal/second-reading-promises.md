@@ -91,6 +91,7 @@ The same model read each hunk that changes or removes a line of a test, a checke
 | 2535221c reads the controller hosts from a node's report instead of its assignments | Stricter, as it also counts them. |
 | 93174e7e compresses one block in 4 instead of one in 32 in the test of the sample | Looser for sparse data, and the limit on the size falls from 99% to 90%. Both commits are of one new feature, and no guarantee depends on it. |
 | 8c0fce05 and 85650b02 change the tests of polling and of allocation | They follow their designs, and add cases. |
+| 6365681f changes the disk's speed in `learner_whose_own_disk_almost_keeps_up_pauses_no_write` after that test had failed | The limits are the same, but the **load is easier**: the learner now lags from the start. One whose lag grows slowly can still join again before its store reports slow writeback. That costs latency, and breaks no guarantee. |
 | af6648f5 accepts both versions of a disk identity in its fuzz test | As strict. Version 1 is valid input. |
 | 62962e6d makes the fleet page's test wait for the injected delay | Stricter. |
 | 76fee99c repeats a reader of `time-clones` that has completed no request | As strict. Each clone must still be read, within a timeout. |
