@@ -225,7 +225,8 @@ Writes at depth 64 rose from 193,000 and 191,000/s to 227,000 and 208,000, on 14
 
 The first rule polled whenever one loop had 45% in a window of 8 ms. Peaks can meet that at lower rates too. In single trials, 128,000 writes/s took 10.0 cores against 7.1, and 80,000 took 5.2 and 4.7 against 3.6, for the same p99.
 Those at 80,000 followed higher loads, whose subtasks may have remained.
-The rule now needs a mean of 40% over 64 ms, and three loops. In traces, a replica's busiest loop had 48 to 62% at 256,000 writes/s, and the controller's had 33% when it offloaded at 80,000. Rates near 128,000 can fall on either side.
+The rule now needs three loops, and a mean of 40% over 64 ms on a quarter of them. At 256,000 writes/s a replica's busiest loop of four had 48 to 62%, and four of the controller's eight had about 60% or more. When the
+controller offloaded at 80,000, only its connection's loop was above 40%. Rates near 128,000 can fall on either side.
 
 ### Channels that take turns again
 
@@ -283,7 +284,8 @@ controller's channel, where AES-GCM took 17 to 22%. No function of pipevol had m
 ## What stands in the way
 
 - **Of a p99 under 2 ms in every trial.** The first 10 to 30 s after a volume's ageing: the first trials of series D and E had a p99 of 6 to 15 ms in every variant. The staging ring's growth, which has since been divided into
-  short steps, is the likely cause. Later trials still have single pauses, as a p99.9 of up to 8 ms shows. A thread that the kernel wakes on a loop's core keeps that core for up to 4 ms.
+  short steps, is the likely cause. Later trials still have single pauses, as a p99.9 of up to 8 ms shows. A thread that the kernel wakes on a loop's core keeps that core for up to 4 ms, unless it yields, as
+  the ring's growth and the allocation of tmpfs files now do.
 - **Of that p99 on a host that withholds CPU time.** Every write needs 12 threads, and a queue of 1,024 covers 4 ms. A longer pause of any one therefore stops all, and their pauses add up.
 - **Of 400,000 writes/s.** The peak is 454,000, so the backlog of a pause lasts seven times as long again, against 1.3 times at 256,000. One of five trials with both channels held it, at 1.30 ms.
 - **Of 512,000 writes/s.** One connection's task is 76% busy at 400,000, and half of the client's core copies into its socket. Four connections completed 488,000 and 497,000 of an offered 512,000, on 24 of the VM's 32 hardware threads.

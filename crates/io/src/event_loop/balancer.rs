@@ -46,7 +46,8 @@ const MIXED_LIMITS: Limits =
 const MAX_LIGHT_LOAD: Load = 50 * PERCENT;
 /// It is heavy above this one.
 const MIN_HEAVY_LOAD: Load = 150 * PERCENT;
-/// A heavy volume has little headroom once one of its loops has this mean load.
+/// A heavy volume has little headroom once one in this many of its loops has the following mean load.
+const STAGES_PER_BUSY_STAGE: usize = 4;
 const MIN_BUSY_STAGE_LOAD: Load = 40 * PERCENT;
 /// Its loops with less than this get only occasional work, such as the second channel of a link.
 const MIN_STAGE_LOAD: Load = 10 * PERCENT;
@@ -173,15 +174,18 @@ impl Balancer {
     /// a backlog.
     pub fn is_busy_pipeline_stage(&self, LoopIndex(index): LoopIndex) -> bool {
         let is_stage = |&VolumeLoad { volume, load }: &VolumeLoad| {
-            let mut stages =
-                self.loops.iter().filter(|stage| stage.find_load(volume) >= Some(MIN_STAGE_LOAD));
-            load >= MIN_STAGE_LOAD
-                && self.is_heavy(volume)
-                && stages.clone().count() >= MIN_STAGE_COUNT
-                && stages.any(|stage| stage.mean_load >= MIN_BUSY_STAGE_LOAD)
+            load >= MIN_STAGE_LOAD && self.is_heavy(volume) && self.has_busy_stages(volume)
         };
         let load = &self.loops[index];
         load.mean_load >= MIN_STAGE_LOAD && load.volumes.iter().any(is_stage)
+    }
+
+    fn has_busy_stages(&self, volume: VolumeId) -> bool {
+        let stages =
+            self.loops.iter().filter(|load| load.find_load(volume) >= Some(MIN_STAGE_LOAD));
+        let busy_count =
+            stages.clone().filter(|load| load.mean_load >= MIN_BUSY_STAGE_LOAD).count();
+        (MIN_STAGE_COUNT..=STAGES_PER_BUSY_STAGE * busy_count).contains(&stages.count())
     }
 
     pub fn has_light_volumes(&self) -> bool {

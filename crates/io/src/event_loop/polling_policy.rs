@@ -222,9 +222,9 @@ mod tests {
     #[test]
     fn only_a_stage_of_a_busy_pipeline_polls_without_permission() {
         // Each pair has the percentages of the last window and of the mean.
-        let get_poll_duration = |loads: [(Load, Load); 4]| {
+        let get_poll_duration = |loads: &[(Load, Load)]| {
             let now = Instant::now();
-            let build_load = |(percentage, mean_percentage)| {
+            let build_load = |&(percentage, mean_percentage): &(Load, Load)| {
                 let load = percentage * PERCENT;
                 let mut sum =
                     LoopLoad::new(&[TaskLoad { id: TaskId(1), volume: VolumeId(1), load }]);
@@ -233,18 +233,27 @@ mod tests {
             };
             let mut policy = create_policy(now);
             policy.record_wait(now, STAGE_POLL_DURATION);
-            policy.record_load(now, LoopIndex(0), &Balancer::new(loads.map(build_load).into()));
+            policy.record_load(
+                now,
+                LoopIndex(0),
+                &Balancer::new(loads.iter().map(build_load).collect()),
+            );
             policy.get_poll_deadline(now).map(|deadline| deadline - now)
         };
         let (idle, light, busy) = ((0, 0), (40, 20), (60, 60));
-        for stage in [[busy, busy, busy, idle], [light, light, light, busy]] {
+        for stage in [
+            &[busy, busy, busy, idle][..],
+            &[light, light, light, busy],
+            &[light, light, light, busy, busy],
+        ] {
             assert_eq!(get_poll_duration(stage), Some(STAGE_POLL_DURATION), "{stage:?}");
         }
         for other in [
-            [busy, light, light, idle],
-            [(90, 90), (90, 90), idle, idle],
-            [light, light, light, (90, 35)],
-            [(40, 2), busy, busy, busy],
+            &[busy, light, light, idle][..],
+            &[(90, 90), (90, 90), idle, idle],
+            &[light, light, light, (90, 35)],
+            &[busy, light, light, light, light],
+            &[(40, 2), busy, busy, busy],
         ] {
             assert_eq!(get_poll_duration(other), None, "{other:?}");
         }
