@@ -222,6 +222,10 @@ impl OpenFile {
             (offset + length, if self.is_direct { length.max(1) } else { MAX_LOCKED_BYTES });
         self.track_space_change(|| {
             (offset..end).step_by(step as usize).try_for_each(|start| {
+                // An event loop that was woken on this core would wait for the next tick.
+                if start > offset {
+                    std::thread::yield_now();
+                }
                 retry_on_intr(|| fallocate(&self.file, flags, start, step.min(end - start)))
             })
         })

@@ -67,7 +67,11 @@ impl WorkerPool {
         if needs_worker {
             let sequence = sequence.clone();
             self.spawn_job(move || {
-                std::iter::from_fn(|| sequence.take_next_job()).for_each(|job| job())
+                while let Some(job) = sequence.take_next_job() {
+                    job();
+                    // An event loop that was woken on this core would wait for the next tick.
+                    std::thread::yield_now();
+                }
             });
         }
     }
