@@ -445,3 +445,12 @@ A restore resumes only at a region of 1 GiB, so no earlier episode had ever resu
 
 - `exhaust_quotas` asked for `/v1/overview`, which a project's token may not read. It also took `placement_refused` for an error while one of three replica nodes was down, in 3 of 8 runs. That refusal must now have no effect, like a quota's.
 - The first form of the deliberate bug `trust-boot-id-in-salvage` was not caught. It had changed only one of the two conditions that each suffice.
+- `lose_members_beside_a_seed` once waited in vain for its seed (seed 558620321). The clone had overwritten 57% of its blocks, and all three stores had then evacuated the image's segments, as documented. A clone that shares nothing gets a full copy.
+  The episode now writes only the first quarter. Its faults and requirements are the same.
+
+### Findings
+
+| Finding | Outcome |
+|---|---|
+| A volume was deleted 40 ms after its detach, and its controller kept reopening the deleted stores for 5 s. The replicas deleted them again twice a second. A `volume set` of another volume on that node took 4.7 s meanwhile. | Open. It was seen once, in the episode above, and failed no request. Forty repetitions of those commands did not show it, nor did 40 on 0.5.0. The link between the two delays is not confirmed. |
+| A repair whose fetched blocks the target has released is answered as done, and has no effect. No seed reaches that. | No bug. With a third of all fetches released on purpose, 2,000 seeds had 10,797 such repairs and no violation. |

@@ -1,6 +1,7 @@
 """Clones of an image, whose new replicas start as seeds that share its files."""
 
 import contextlib
+import math
 import time
 
 from harness import wait_until
@@ -94,7 +95,10 @@ def lose_members_beside_a_seed(context: Context) -> None:
     """Kills a written clone's members and its controller as soon as a new replica has its seed."""
     cluster = context.start_cluster(replica_count=4)
     clone = create_clone(context, create_image(context))
+    # A clone that uses at most a quarter of a shared segment unlinks it, and then gets no seed.
+    clone.max_sector_count = IMAGE_MIB * SECTORS_PER_MIB // 4
     clone.write_and_flush(3000)
+    clone.max_sector_count = math.inf
     members, volume_id = clone.list_members(), clone.get_status()["id"]
     (target,) = set(cluster.replicas) - set(members)
     with clone.permit_outage(Outcome.DISCONNECTED):
