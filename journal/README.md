@@ -28,8 +28,9 @@ The [bug reports](bugs/README.md) have their own index.
 | [The store's task](store-task.md) | Staging in the link's subtask and paced checkpoints bring the store's task to 1.5 µs for each write. The aim of 1 µs is missed. |
 | [A database's other traffic](database-traffic.md) | Larger pages, reads, a log writer and scans, beside release 0.5.0. |
 | [Small requests beside large ones](bulk-writes.md) | Large writes stay unsequenced while small requests pass them, which changes no rule and no message. |
-| [The slowest writes at high rates](slow-writes.md) | A tracer charges each slow write to its cause. One shard became the default, with stable subtasks and smaller batches, and single pauses now decide the p99. |
+| [The slowest writes at high rates](slow-writes.md) | A tracer charges each slow write to its cause. One shard became the default, and the main gain is that a busy volume's threads poll, so that they keep their cores. |
 | [The CPU time of light volumes](light-volumes.md) | Holding a single write for the next saves 40% of the cores of 15 light volumes. A model of the messages alone takes 3.7 cores. |
+| [The CPU time of the main job, of a commit and of encryption](cpu-time.md) | A store on tmpfs runs its journal itself, which saves two of six cores at depth 1. The supposed cost of encryption was mostly the order of the trials, and the target of 2.9 cores is missed. |
 
 ## The store and its disk
 
@@ -48,6 +49,7 @@ The [bug reports](bugs/README.md) have their own index.
 | [Reads with a cold index](cold-index.md) | Keeping run descriptors in the cache halves the file reads of a random read on a full server. |
 | [Golden images: clones that stay thin on every disk](golden-images.md) | A base is several ordinary volumes, and a rebuild starts from a stale clone of it. Clones share index pages without a new format. |
 | [The main job on large volumes](large-volumes.md) | At 20 GiB a store released and reallocated its space forever, and a small index cache let stalled syncs stop writes. |
+| [Store format 7, and the refusal of a downgrade](store-format-7.md) | A new store format alone would let release 0.5.0 overwrite the journal, so the version of the disk's identity rises too. |
 
 ## Replication
 
@@ -76,6 +78,8 @@ The [bug reports](bugs/README.md) have their own index.
 | [Copies on hosts that wait for cores](copies-under-jitter.md) | The jitter of hosts that wait for cores slowed the copies, so their size now follows it. |
 | [Shared reads of a base](shared-reads.md) | The checks of clones share a read of their base only if it began after them. |
 | [A forwarded write that is sent again](repeated-writes.md) | How a write that a migration sends again is kept from taking effect twice. |
+| [Direct copies between replicas](direct-copies.md) | The target fetches blocks into memory, and the controller's repair names their checksums, so the copy link needs no order and no trust. |
+| [A member whose host lacks CPU time](cpu-shortage.md) | Stolen time preceded most evictions on noisy VMs, so a replica node reports its shortage, and the controllers wait for it. |
 
 ## The manager and operations
 
@@ -109,10 +113,12 @@ The [bug reports](bugs/README.md) have their own index.
 | [Repairing a volume whose controller is lost](repair-owner.md) | Another controller owns a volume for its repair, while the export stays recorded for the lost node. |
 | [Schedules](schedules.md) | One record lists the unfinished runs, and each step finds its earlier result. Five rules keep a schedule from deleting what is still needed. |
 | [A heartbeat carries what has changed](partial-reports.md) | The manager parsed 40 MB of JSON a second. Sending only the entries that changed helped, and its profile is now flat. |
-| [The fleet on 60 VMs, with release 0.6.0's repair](fleet-second-run.md) | No flushed write was lost on 60 VMs. A rack's repair is limited by the path through the controllers. |
+| [The fleet on 60 VMs, with release 0.6.0's repair](fleet-second-run.md) | No flushed write was lost on 60 VMs. A rack's repair was limited by the path through the controllers. |
 | [Projects, tokens and quotas](projects.md) | A project is a prefix of each name, which the server adds before the rules see a request. |
 | [Encryption at rest](encryption.md) | The shard encrypts at admission, because a router exists before any manager has sent the key. |
 | [The fleet page, and the forecast of full disks](fleet-page.md) | Static files call the public API. The forecast takes the lower rate of two half windows, so an import raises no alarm. |
+| [The manager in a burst](manager-overload.md) | In a burst, one unfair lock made running nodes time out. Heartbeats now wait in a fair queue that commits bypass. |
+| [The fleet on 60 VMs, with direct copies](fleet-third-run.md) | The questions about CPU shortage, direct copies and restarts that need separate hosts. |
 
 ## Clients
 

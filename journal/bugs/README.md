@@ -4,10 +4,9 @@ Each report gives the symptom, the cause, the fix with its cost, and the test.
 
 ## Open
 
-All or part of each is a [known issue](../../docs/known-issues.md), or a defect of a test.
+All or part of each is a [known issue](../../docs/known-issues.md).
 
 - [A repeated revert that had succeeded answers that nothing was changed (open)](applied-revert-reports-refusal.md)
-- [The test of a saturated shard's channels needs an idle core](channel-test-needs-a-core.md)
 - [A cleanly stopped export failed when it moved](clean-stop-then-move-fails-export.md)
 - [A working member on a congested link is evicted in favour of one whose disk hangs: open](congested-member-evicted-for-hung-disk.md)
 - [A controller node accepted more volumes than it could serve](controller-overload.md)
@@ -22,12 +21,10 @@ All or part of each is a [known issue](../../docs/known-issues.md), or a defect 
 - [Damage on two members stopped a takeover](protected-members-block-takeover.md)
 - [QEMU waited without a bound after the controller's host crashed](qemu-hangs-after-host-crash.md)
 - [A recovery listed a loss for each queued rebuild](queued-rebuild-counts-as-loss.md)
-- [After a metadata recovery, a finished restore's volume was deleted](recovered-restore-deletes-volume.md)
 - [A recovered volume waited for a member that it did not need](recovery-awaits-dead-member.md)
 - [A member that reconnects on a saturated network makes writes time out](restarted-member-lags-on-congested-link.md)
 - [A restore during an upgrade from 0.2.0 fails a cleanly stopped export](restore-after-upgrade-fails-export.md)
 - [Writes that saturated the network evicted members down to one copy](saturated-network-evicts-members.md)
-- [A volume with four lost replicas is never rebuilt on a slow node](slow-disk-replica-is-dropped.md)
 - [Equally slow disks evicted members in a takeover, and no rebuild finished](slow-disks-in-takeover.md)
 - [Sustained writes miss the latency target, and have evicted working replicas](sustained-load.md)
 - [On exhausted disks, reads waited behind a write, and a trim evicts members](trim-evicts-full-members.md)
@@ -68,6 +65,7 @@ A report also gives any smaller limits that its fix has left.
 - [A takeover after a recovery reported a possible loss although every member was proven](blocked-member-counts-as-unproven.md)
 - [A descriptor from a vhost-user client could block the controller](blocking-descriptor-close.md)
 - [A cancelled partial write delayed later writes of its block](cancelled-merge-delays-writes.md)
+- [The test of a saturated shard's channels needs an idle core](channel-test-needs-a-core.md)
 - [A check permitted an erasure although a block was lost while it ran](check-ignores-concurrent-loss.md)
 - [The revocation checker forgot an unproven open](checker-forgets-unproven-open.md)
 - [The identity checker took a block that had reappeared for a divergence](checker-reappearing-zeros.md)
@@ -127,6 +125,7 @@ A report also gives any smaller limits that its fix has left.
 - [A full member was not evicted when its disk hung](full-member-hangs-unevicted.md)
 - [A replica on a full disk kept an old check valid](full-target-extends-check.md)
 - [A full volume never moved to added capacity](full-volume-never-moves.md)
+- [A group's snapshot lost its name in a recovery](group-snapshot-loses-name.md)
 - [A guest's large writes delayed other volumes by seconds](guest-stalls-other-volumes.md)
 - [An interrupted copy made a rolled-back store look current](interrupted-copy-hides-rollback.md)
 - [An interrupted salvage let the newer replicas be overwritten](interrupted-salvage-overwrites-replica.md)
@@ -164,10 +163,12 @@ A report also gives any smaller limits that its fix has left.
 - [The read window collapsed on slow, parallel disks](read-window-collapses.md)
 - [Reads alone evicted healthy members](reads-evict-members.md)
 - [Rebalancing repeats the move of a volume with an unreadable block](rebalancing-repeats-stalled-move.md)
+- [A rebalancing test depended on how full the host's disk was](rebalancing-test-depends-on-host-disk.md)
 - [A rebuild gives each clone a private copy](rebuild-multiplies-clone-space.md)
 - [A rebuild retried a block whose loss was accepted](rebuild-retries-accepted-loss.md)
 - [A rebuild erased blocks that its source had lost](rebuild-spreads-lost-range.md)
 - [A second index damage in one checkpoint undid a trim](recount-drops-trim-in-lost-range.md)
+- [After a metadata recovery, a finished restore's volume was deleted](recovered-restore-deletes-volume.md)
 - [A recovered volume waited for a replica that was evicted before the backup](recovery-awaits-evicted-replica.md)
 - [A recovery could delete a clone that was unfinished at the backup](recovery-deletes-unreadable-clone.md)
 - [A lossy recovery missed a replaced controller host if the metadata lacked the attach](recovery-misses-replaced-controller-host.md)
@@ -218,6 +219,7 @@ A report also gives any smaller limits that its fix has left.
 - [The simulator closed a connection before its last request](simulator-early-close.md)
 - [The writes of a TCP client that paused its reading timed out](slow-client-writes-time-out.md)
 - [Every deletion order expired on a slow disk](slow-disk-deletion-expires.md)
+- [A volume with four lost replicas was never rebuilt on a slow node](slow-disk-replica-is-dropped.md)
 - [A very slow member of two was never evicted, and requests timed out](slow-member-of-two-stays.md)
 - [A slow reader was closed as stalled](slow-reader-closed.md)
 - [A replica with repeated short pauses rejoined again and again](slow-replica-rejoins.md)
