@@ -19,9 +19,12 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_STATUS_WAIT: Duration = Duration::from_secs(1);
 /// They are in the URL.
 const MAX_NAMES_PER_REQUEST: usize = 64;
-/// Each restart causes two commits for each of the node's replicas, or three for each of its volumes. Clients wait
-/// for some of those, so a whole rack must not send them at once.
-const MAX_CONCURRENT_RESTART_COUNT: usize = 8;
+/// Each restart causes commits for the node's volumes. Clients wait for those, so a whole rack must not send them
+/// at once. See journal/manager-overload.md.
+const MAX_CONCURRENT_REPLICA_COUNT: usize = 4;
+const MAX_CONCURRENT_CONTROLLER_COUNT: usize = 2;
+/// The nodes that restart on one verdict, which takes the manager a pass over all volumes.
+const MAX_SELECTED_NODE_COUNT: usize = 8;
 /// The controller nodes without a rack restart in at most this many steps.
 const MAX_CONTROLLER_STEP_COUNT: usize = 10;
 
@@ -78,7 +81,13 @@ pub async fn restart_cluster(
     for (index, step) in steps.iter().enumerate().skip(first_index) {
         eprintln!("Step {} of {}: {}", index + 1, steps.len(), step.join(", "));
         let timeout = Duration::from_millis(step_timeout_ms);
-        run_step(step, &healthy_ids, timeout, client).await.with_context(|| {
+        let is_controller =
+            |node: &NodeInfo| node.name == step[0] && node.role == NodeRole::Controller;
+        let concurrency = match nodes.iter().any(is_controller) {
+            true => MAX_CONCURRENT_CONTROLLER_COUNT,
+            false => MAX_CONCURRENT_REPLICA_COUNT,
+        };
+        run_step(step, concurrency, &healthy_ids, timeout, client).await.with_context(|| {
             format!(
                 "the restart has stopped; resume it with `pipevol cluster restart --from {}`",
                 step[0]
@@ -170,6 +179,7 @@ fn confirm_few_replicas(
 /// In a large cluster some replica is always slow, so no condition here needs all volumes at one instant.
 async fn run_step(
     names: &[String],
+    concurrency: usize,
     healthy_ids: &BTreeSet<VolumeId>,
     timeout: Duration,
     client: &Client,
@@ -178,13 +188,15 @@ async fn run_step(
     while !waiting_names.is_empty() {
         let select_nodes = async || select_stoppable_nodes(&waiting_names, client).await;
         let mut selected_names = wait_for_volumes(timeout, select_nodes).await?;
-        selected_names.truncate(MAX_CONCURRENT_RESTART_COUNT);
+        selected_names.truncate(MAX_SELECTED_NODE_COUNT);
         waiting_names.retain(|name| !selected_names.contains(name));
-        let restarts = JoinSet::from_iter(selected_names.into_iter().map(|name| {
-            let client = client.clone();
-            async move { client.restart_node(&name).await }
-        }));
-        restarts.join_all().await.into_iter().try_for_each(|result| result.map(drop))?;
+        for names in selected_names.chunks(concurrency) {
+            let restarts = JoinSet::from_iter(names.iter().cloned().map(|name| {
+                let client = client.clone();
+                async move { client.restart_node(&name).await }
+            }));
+            restarts.join_all().await.into_iter().try_for_each(|result| result.map(drop))?;
+        }
     }
     let mut awaited_ids = healthy_ids.clone();
     wait_for_volumes(timeout, async || {
