@@ -11,6 +11,9 @@ pub(crate) const SLOW_SYNC_TIMEOUT: Duration = Duration::from_secs(1);
 /// The same for one write of a member that completes others. Load alone queues writes for longer than
 /// [`SLOW_TIMEOUT`], and always at the slowest member.
 pub(crate) const BACKLOG_TIMEOUT: Duration = Duration::from_secs(2);
+/// These replace [`SLOW_TIMEOUT`] and [`SLOW_SYNC_TIMEOUT`] while the member's node lacks CPU time.
+pub(crate) const CPU_SHORTAGE_TIMEOUT: Duration = Duration::from_secs(1);
+pub(crate) const CPU_SHORTAGE_SYNC_TIMEOUT: Duration = Duration::from_secs(4);
 /// A replica is dead when its pending I/O has made no progress for this long.
 pub const DEAD_TIMEOUT: Duration = Duration::from_secs(5);
 /// Replaces [`DEAD_TIMEOUT`] for the disk of a replica that is not serving yet, unless its peers are prompt.

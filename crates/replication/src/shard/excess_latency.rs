@@ -9,7 +9,10 @@ use std::time::{Duration, Instant};
 
 use pipevol_protocol::{Sequence, SlownessCause};
 
-use crate::timing::{BACKLOG_TIMEOUT, SILENCE_TIMEOUT, SLOW_SYNC_TIMEOUT, SLOW_TIMEOUT};
+use crate::timing::{
+    BACKLOG_TIMEOUT, CPU_SHORTAGE_SYNC_TIMEOUT, CPU_SHORTAGE_TIMEOUT, SILENCE_TIMEOUT,
+    SLOW_SYNC_TIMEOUT, SLOW_TIMEOUT,
+};
 
 /// No limit is below this multiple of the other members' latency.
 const PEER_LATENCY_FACTOR: u32 = 4;
@@ -197,6 +200,14 @@ impl ExcessLatency {
             && (self.excess.find_longest() >= AWAITED_THRESHOLD || self.late_pings_since.is_some())
     }
 
+    /// The limits for a stall of its pings or writes, and for a sync.
+    pub fn get_limits(&self) -> (Duration, Duration) {
+        match self.lacks_cpu {
+            true => (CPU_SHORTAGE_TIMEOUT, CPU_SHORTAGE_SYNC_TIMEOUT),
+            false => (SLOW_TIMEOUT, SLOW_SYNC_TIMEOUT),
+        }
+    }
+
     /// The excess that each of its last few pings had, if that is late beside `reference`.
     pub fn find_standing_delay(&self, reference: &Latencies) -> Option<Duration> {
         let excess = self.latencies.standing_ping.saturating_sub(self.distance?);
@@ -244,19 +255,17 @@ impl ExcessLatency {
             pending_ping >= AWAITED_THRESHOLD && exceeds(silence, SILENCE_TIMEOUT, peer_latency);
         // Until its first answer, the length of a link is unknown.
         let is_tolerated = input.tolerates_short_silence || self.distance.is_none();
+        let (stall_limit, sync_limit) = self.get_limits();
         let symptoms = [
-            (Symptom::Silence, self.is_silent && (!is_tolerated || silence >= SLOW_TIMEOUT)),
+            (Symptom::Silence, self.is_silent && (!is_tolerated || silence >= stall_limit)),
             (
                 Symptom::LatePing,
-                exceeds(measure(self.ping_awaited_since), SLOW_TIMEOUT, peer_latency),
+                exceeds(measure(self.ping_awaited_since), stall_limit, peer_latency),
             ),
-            (Symptom::WriteStall, exceeds(write_stall, SLOW_TIMEOUT, peer_latency)),
+            (Symptom::WriteStall, exceeds(write_stall, stall_limit, peer_latency)),
             (Symptom::SlowLink, self.has_slow_link),
             (Symptom::WriteBacklog, exceeds(write, BACKLOG_TIMEOUT, reference.write)),
-            (
-                Symptom::LateSync,
-                input.is_sync_awaited && exceeds(sync, SLOW_SYNC_TIMEOUT, reference.sync),
-            ),
+            (Symptom::LateSync, input.is_sync_awaited && exceeds(sync, sync_limit, reference.sync)),
         ];
         self.symptom = symptoms.into_iter().find_map(|(symptom, holds)| holds.then_some(symptom));
     }

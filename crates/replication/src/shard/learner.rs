@@ -15,13 +15,10 @@ use super::health::is_recent;
 use super::peer::Role;
 use super::slow_replicas::{SlowHistory, is_dispensable};
 use crate::exchange::{AttemptId, AttemptStep, Failure};
-use crate::timing::{BACKLOG_TIMEOUT, SILENCE_TIMEOUT, SLOW_SYNC_TIMEOUT, SLOW_TIMEOUT};
+use crate::timing::{BACKLOG_TIMEOUT, SILENCE_TIMEOUT};
 
 /// A learner is prompt below these. A stall of 50 ms each second does not keep it out.
 const MAX_WRITE_EXCESS: Duration = Duration::from_millis(60);
-/// A member whose node lacks CPU time is slow only at [`SLOW_TIMEOUT`].
-const MAX_WRITE_EXCESS_IN_CPU_SHORTAGE: Duration = SLOW_TIMEOUT.checked_div(2).unwrap();
-const MAX_SYNC_EXCESS: Duration = SLOW_SYNC_TIMEOUT.checked_div(2).unwrap();
 const MAX_LATE_PINGS_DURATION: Duration = Duration::from_millis(250);
 /// The periods over which the change of a learner's lag is judged.
 const OBSERVATION_PERIOD: Duration = Duration::from_millis(300);
@@ -88,12 +85,11 @@ impl Learner {
     ) -> bool {
         let has_late_pings =
             latency.late_pings_since.is_some_and(|since| since + MAX_LATE_PINGS_DURATION <= now);
-        let max_write_excess = match history.has_recent_cpu_shortage(now) {
-            true => MAX_WRITE_EXCESS_IN_CPU_SHORTAGE,
-            false => MAX_WRITE_EXCESS,
-        };
+        let (stall_limit, sync_limit) = latency.get_limits();
+        let max_write_excess =
+            if history.has_recent_cpu_shortage(now) { stall_limit / 2 } else { MAX_WRITE_EXCESS };
         let has_lag = has_late_pings || latency.excess.write > max_write_excess;
-        let is_late = has_lag || latency.excess.sync > MAX_SYNC_EXCESS;
+        let is_late = has_lag || latency.excess.sync > sync_limit / 2;
         if is_late {
             self.late_at = now;
             let cause = match latency.late_pings_since {

@@ -51,7 +51,6 @@ pub(super) struct SlowHistory {
     has_open_incident: bool,
     /// During those incidents.
     pub eviction_count: u32,
-    last_symptom: Option<Symptom>,
     last_symptom_at: Option<Instant>,
     cpu_shortage_at: Option<Instant>,
     short_silence_at: Option<Instant>,
@@ -73,12 +72,10 @@ impl SlowHistory {
         is_recent(self.cpu_shortage_at, now, CPU_SHORTAGE_LIFETIME)
     }
 
-    /// The incidents that the shortage explains do not extend the probation.
+    /// A shortage may explain the earlier incidents, so they do not extend the probation.
     fn record_cpu_shortage(&mut self, now: Instant) {
         self.cpu_shortage_at = Some(now);
-        if self.last_symptom.is_some_and(Symptom::may_be_cpu_shortage) {
-            (self.incident_count, self.eviction_count) = (0, 0);
-        }
+        (self.incident_count, self.eviction_count) = (0, 0);
     }
 
     /// The value changes only with its cause or its power of two, since each change is a report.
@@ -95,8 +92,7 @@ impl SlowHistory {
         self.slowness.filter(|(_, time)| now < *time + SLOWNESS_LIFETIME).map(|(value, _)| value)
     }
 
-    fn record_symptom(&mut self, now: Instant, symptom: Symptom) {
-        self.last_symptom = Some(symptom);
+    fn record_symptom(&mut self, now: Instant) {
         if !is_recent(self.last_symptom_at.replace(now), now, INCIDENT_LIFETIME) {
             (self.incident_count, self.eviction_count) = (0, 0);
         }
@@ -300,7 +296,7 @@ impl SlowReplicas {
                 }
                 continue;
             };
-            history.record_symptom(now, symptom);
+            history.record_symptom(now);
             let is_cpu_shortage = latency.lacks_cpu && symptom.may_be_cpu_shortage();
             let cause = if is_cpu_shortage { SlownessCause::Cpu } else { symptom.get_cause() };
             history.record_slowness(now, cause, latency.excess.find_longest());

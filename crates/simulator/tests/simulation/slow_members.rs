@@ -304,7 +304,7 @@ fn short_silence_is_tolerated_while_the_controller_waits_for_cores() -> CheckRes
 }
 
 #[test]
-fn member_that_lacks_cpu_time_stays_until_a_pause_of_400_ms() -> CheckResult {
+fn member_that_lacks_cpu_time_stays_until_a_pause_of_1_s() -> CheckResult {
     let mut simulation = start_volume(ClusterConfig::default())?;
     simulation.cluster.set_cpu_shortage(SLOW_NODE, true);
     set_delay(&mut simulation, 10 * MILLISECOND);
@@ -318,8 +318,10 @@ fn member_that_lacks_cpu_time_stays_until_a_pause_of_400_ms() -> CheckResult {
     }
     assert_eq!(simulation.get_eviction_count(), 0);
     simulation.cluster.set_cpu_shortage(SLOW_NODE, true);
+    run_load(&mut simulation, SECOND)?;
+    run_pause(&mut simulation, 800 * MILLISECOND)?;
     for eviction_count in 1..4 {
-        assert!(run_pause(&mut simulation, SECOND)? <= 500 * MILLISECOND);
+        assert!(run_pause(&mut simulation, 2 * SECOND)? <= 1100 * MILLISECOND);
         assert_members(&simulation, &REPLICAS);
         assert_eq!(simulation.get_eviction_count(), eviction_count);
     }
@@ -339,14 +341,16 @@ fn learner_joins_once_a_cpu_shortage_explains_its_delay() -> CheckResult {
 }
 
 #[test]
-fn cpu_shortage_excuses_no_stalled_sync() -> CheckResult {
+fn cpu_shortage_excuses_a_stalled_sync_for_4_s() -> CheckResult {
     let config = ClusterConfig { added_staging_chunk_count: 400, ..Default::default() };
     let mut simulation = start_volume(config)?;
     simulation.cluster.set_cpu_shortage(SLOW_NODE, true);
     set_delay(&mut simulation, 10 * MILLISECOND);
+    run_load(&mut simulation, SECOND)?;
     let faults = DiskFaults { stalls_syncs: true, ..Default::default() };
     simulation.cluster.set_disk_faults(SLOW_NODE, faults);
-    assert!(run_load(&mut simulation, 3 * SECOND)?.get_longest() < 1200 * MILLISECOND);
+    let longest = run_load(&mut simulation, 5 * SECOND)?.get_longest();
+    assert!((4 * SECOND..4200 * MILLISECOND).contains(&longest), "a flush took {longest:?}");
     assert_members(&simulation, &REPLICAS[1..]);
     Ok(())
 }
@@ -361,7 +365,7 @@ fn member_that_keeps_lacking_cpu_time_is_moved_without_losing_a_copy() -> CheckR
     let delay = NetworkFaults { constant_delay: 10 * MILLISECOND, ..Default::default() };
     simulation.cluster.set_network_faults(slow_node, delay);
     while simulation.cluster.list_member_nodes(VOLUME).contains(&slow_node) {
-        assert!(simulation.cluster.get_time() < 20 * SECOND, "the member was not moved");
+        assert!(simulation.cluster.get_time() < 35 * SECOND, "the member was not moved");
         run_load(&mut simulation, 100 * MILLISECOND)?;
         assert!(simulation.cluster.list_member_nodes(VOLUME).len() >= 3);
     }

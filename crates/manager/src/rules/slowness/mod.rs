@@ -23,6 +23,8 @@ use super::{placement, volumes};
 
 /// A single pause evicts replicas too, and must not mark their node.
 const MIN_SLOW_DURATION: Duration = Duration::from_secs(5);
+/// On a fleet of VMs, a shorter shortage of CPU time begins every few seconds.
+const MIN_CPU_SHORTAGE_DURATION: Duration = Duration::from_secs(20);
 /// Longer than the time for which a flapping replica appears healthy.
 const RECOVERY_DURATION: Duration = Duration::from_secs(15);
 /// Nothing tests a disk whose active replicas have left. Without this, rebalancing would fill it again at once.
@@ -215,8 +217,12 @@ fn has_recovered(cluster: &Cluster, now: Instant, subject: &Subject) -> bool {
 
 fn advance_mark(cluster: &mut Cluster, now: Instant, subject: &Subject) {
     let mark = &cluster.slowness.marks[subject];
+    let min_duration = match mark.finding.symptom {
+        Symptom::CpuShortage(_) => MIN_CPU_SHORTAGE_DURATION,
+        _ => MIN_SLOW_DURATION,
+    };
     let stage = match mark.stage {
-        Stage::Suspected if mark.slow_duration >= MIN_SLOW_DURATION => Stage::Marked,
+        Stage::Suspected if mark.slow_duration >= min_duration => Stage::Marked,
         Stage::Marked
             if mark.found_at == now
                 && now - mark.since >= cluster.term.get_replacement_grace()
