@@ -74,8 +74,19 @@ pub enum Response {
     ChannelJoined,
     /// The replica sends nothing more on this channel. Since protocol 6.
     LeaveChannel,
-    /// Whether the node's threads wait for CPU time. It precedes a `Pong` if that has changed. Since protocol 6.
-    CpuShortage(bool),
+    /// It precedes a `Pong` if it has changed. Since protocol 6.
+    CpuShortage(CpuShortage),
+}
+
+/// Whether a node's threads wait for CPU time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum CpuShortage {
+    #[default]
+    None,
+    /// They pause now and then, but the machine has idle time, in which its queues drain.
+    Intermittent,
+    /// It has almost none, so every message can be late.
+    Saturated,
 }
 
 /// The recent traffic of all replicas on the sender's node, and on its disk.

@@ -27,8 +27,8 @@ pub use copy_budget::CopyBudget;
 pub use directory_locks::DirectoryLocks;
 pub use exchange::{ClientId, LinkId, ShardCommand, ShardReply, ShardReport, ShardRequest};
 pub use replica::{
-    CopyAction, CopyInput, CopyLinkId, LoadMeters, ReceivedRequest, ReplicaAction, ReplicaShard,
-    ReplicaShardConfig, Witness,
+    CopyAction, CopyInput, CopyLinkId, CpuMeter, LoadMeters, ReceivedRequest, ReplicaAction,
+    ReplicaShard, ReplicaShardConfig, Witness,
 };
 pub use router::{RequestRouter, RouterAction, RouterConfig};
 pub use shard::{RackDistances, ShardAction, ShardController, ShardLimits};

@@ -11,7 +11,8 @@ use std::time::{Duration, Instant};
 
 use pipevol_api::NodeAgent;
 use pipevol_io::{StageRegistry, StageWindow};
-use pipevol_protocol::Stage;
+use pipevol_protocol::{CpuShortage, Stage};
+use pipevol_replication::CpuMeter;
 use tokio::task::JoinSet;
 
 use crate::stage_reporter::start_stage_reporter;
@@ -24,6 +25,8 @@ const HOLD_DURATION: Duration = Duration::from_millis(1250);
 const MIN_STOLEN_PERCENT: u64 = 20;
 /// A nearly idle VM loses a large share, because each wake-up of a core counts as stolen. A tick has 10 ms.
 const MIN_STOLEN_TICK_COUNT: u64 = 10;
+/// Of all time. With more, the machine's queues drain between the pauses.
+const MAX_SATURATED_IDLE_PERCENT: u64 = 20;
 /// Of the event loops' timers. One pause of the process must not decide it, so each delay has a cap.
 const MAX_MEAN_TIMER_DELAY: Duration = Duration::from_millis(1);
 const MAX_COUNTED_TIMER_DELAY: Duration = Duration::from_millis(4);
@@ -34,15 +37,16 @@ const MIN_TIMER_COUNT: u64 = 100;
 struct CpuTicks {
     busy: u64,
     stolen: u64,
+    idle: u64,
 }
 
 impl CpuTicks {
     /// `line` is the first of `/proc/stat`.
     fn parse(line: &str) -> Option<Self> {
         let fields = line.split_whitespace().skip(1).map_while(|field| field.parse().ok());
-        let [user, nice, system, _idle, _iowait, irq, softirq, stolen] =
+        let [user, nice, system, idle, iowait, irq, softirq, stolen] =
             *Vec::<u64>::from_iter(fields).first_chunk()?;
-        Some(Self { busy: user + nice + system + irq + softirq, stolen })
+        Some(Self { busy: user + nice + system + irq + softirq, stolen, idle: idle + iowait })
     }
 
     fn read() -> Option<Self> {
@@ -54,6 +58,12 @@ impl CpuTicks {
         let demanded = stolen + self.busy.saturating_sub(previous.busy);
         stolen >= MIN_STOLEN_TICK_COUNT && 100 * stolen >= MIN_STOLEN_PERCENT * demanded
     }
+
+    fn shows_saturation(self, previous: Self) -> bool {
+        let demanded = (self.busy + self.stolen).saturating_sub(previous.busy + previous.stolen);
+        let idle = self.idle.saturating_sub(previous.idle);
+        100 * idle < MAX_SATURATED_IDLE_PERCENT * (idle + demanded)
+    }
 }
 
 fn are_timers_late(window: &StageWindow) -> bool {
@@ -63,7 +73,7 @@ fn are_timers_late(window: &StageWindow) -> bool {
 
 #[derive(Clone, Default)]
 pub(super) struct CpuMonitor {
-    pub lacks_cpu: Arc<AtomicBool>,
+    pub meter: CpuMeter,
     has_late_timers: Arc<AtomicBool>,
 }
 
@@ -83,17 +93,22 @@ impl CpuMonitor {
     }
 
     async fn run_samples(self) -> Infallible {
-        let (mut ticks, mut held_until) = (CpuTicks::read(), Instant::now());
+        let (mut ticks, mut stolen_until, mut saturated_until) = (CpuTicks::read(), None, None);
         loop {
             sleep_until_tick(SAMPLE_INTERVAL).await;
             let (now, previous) = (Instant::now(), std::mem::replace(&mut ticks, CpuTicks::read()));
-            if ticks.zip(previous).is_some_and(|(ticks, previous)| ticks.shows_shortage(previous)) {
-                held_until = now + HOLD_DURATION;
+            if let Some((ticks, previous)) = ticks.zip(previous) {
+                let hold_if = |is_shown: bool| is_shown.then_some(now + HOLD_DURATION);
+                stolen_until = hold_if(ticks.shows_shortage(previous)).or(stolen_until);
+                saturated_until = hold_if(ticks.shows_saturation(previous)).or(saturated_until);
             }
-            let lacks_cpu = now < held_until || self.has_late_timers.load(Ordering::Relaxed);
-            if self.lacks_cpu.swap(lacks_cpu, Ordering::Relaxed) != lacks_cpu {
-                tracing::debug!(lacks_cpu, "the node's shortage of CPU time has changed");
-            }
+            let lacks_cpu =
+                Some(now) < stolen_until || self.has_late_timers.load(Ordering::Relaxed);
+            self.meter.set_shortage(match (lacks_cpu, Some(now) < saturated_until) {
+                (false, _) => CpuShortage::None,
+                (true, false) => CpuShortage::Intermittent,
+                (true, true) => CpuShortage::Saturated,
+            });
         }
     }
 }
@@ -108,11 +123,17 @@ mod tests {
     fn shortage_needs_a_share_and_an_amount_of_stolen_time() {
         let previous = CpuTicks::parse("cpu  100 0 100 900 5 0 10 50 0 0").unwrap();
         for (line, expected) in [
-            ("cpu  130 0 120 920 5 0 20 70 0 0", true),
-            ("cpu  400 0 300 920 5 0 20 70 0 0", false),
-            ("cpu  101 0 100 995 5 0 10 54 0 0", false),
+            ("cpu  130 0 120 920 5 0 20 70 0 0", (true, false)),
+            ("cpu  130 0 120 905 5 0 20 70 0 0", (true, true)),
+            ("cpu  400 0 300 920 5 0 20 70 0 0", (false, true)),
+            ("cpu  101 0 100 995 5 0 10 54 0 0", (false, false)),
         ] {
-            assert_eq!(CpuTicks::parse(line).unwrap().shows_shortage(previous), expected, "{line}");
+            let ticks = CpuTicks::parse(line).unwrap();
+            assert_eq!(
+                (ticks.shows_shortage(previous), ticks.shows_saturation(previous)),
+                expected,
+                "{line}"
+            );
         }
         assert!(CpuTicks::parse("cpu  1 2 3").is_none() && CpuTicks::read().is_some());
     }

@@ -198,7 +198,7 @@ impl ReplicaHost {
             load_meters: LoadMeters {
                 link: self.link_meter.clone(),
                 disk: monitor.load_meter.clone(),
-                lacks_cpu: self.cpu_monitor.lacks_cpu.clone(),
+                cpu: self.cpu_monitor.meter.clone(),
             },
             space_budget: monitor.space_budget.clone(),
             directory_locks: monitor.directory_locks.clone(),

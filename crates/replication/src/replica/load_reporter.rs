@@ -1,12 +1,12 @@
 //! Adds one replica's traffic to its node's meters, and reports their totals to a controller that copies.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicU8, Ordering};
 use std::time::{Duration, Instant};
 
 use pipevol_protocol::{
-    BlockRange, BlockRun, LoadReport, MAX_LIST_LENGTH, MAX_TRANSFER_BLOCKS, Mutation, StoreRequest,
-    View,
+    BlockRange, BlockRun, CpuShortage, LoadReport, MAX_LIST_LENGTH, MAX_TRANSFER_BLOCKS, Mutation,
+    StoreRequest, View,
 };
 
 use super::ReplicaShardConfig;
@@ -21,8 +21,23 @@ pub struct LoadMeters {
     /// One for the node.
     pub link: LoadMeter,
     pub disk: LoadMeter,
-    /// One for the node. See [`pipevol_protocol::Response::CpuShortage`].
-    pub lacks_cpu: Arc<AtomicBool>,
+    /// One for the node.
+    pub cpu: CpuMeter,
+}
+
+/// It takes no lock, because every ping reads it.
+#[derive(Clone, Default)]
+pub struct CpuMeter(Arc<AtomicU8>);
+
+impl CpuMeter {
+    pub fn set_shortage(&self, shortage: CpuShortage) {
+        self.0.store(shortage as u8, Ordering::Relaxed);
+    }
+
+    pub(super) fn get_shortage(&self) -> CpuShortage {
+        let values = [CpuShortage::None, CpuShortage::Intermittent, CpuShortage::Saturated];
+        values[usize::from(self.0.load(Ordering::Relaxed))]
+    }
 }
 
 /// The counts are those since the last update.

@@ -12,13 +12,12 @@ mod pending_flushes;
 mod received_request;
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use pipevol_protocol::{
-    CopyReply, Epoch, Fence, Frame, JoinRequest, ProtocolVersion, Refusal, Request, Response,
-    Sequence, ShardKey, StoreError, StoreReply, StoreRequest, StoreResponse, StoreSummary, Tag,
-    VerifiedRequest,
+    CopyReply, CpuShortage, Epoch, Fence, Frame, JoinRequest, ProtocolVersion, Refusal, Request,
+    Response, Sequence, ShardKey, StoreError, StoreReply, StoreRequest, StoreResponse,
+    StoreSummary, Tag, VerifiedRequest,
 };
 use pipevol_store::disk::{DiskRequest, DiskRequestId, DiskResult};
 use pipevol_store::staging::{StagedCopies, StagingRing};
@@ -30,8 +29,8 @@ use self::copy_links::CopyLinks;
 pub use self::copy_links::{CopyAction, CopyInput, CopyLinkId};
 use self::inspector::Inspector;
 use self::link_monitor::LinkMonitor;
-pub use self::load_reporter::LoadMeters;
 use self::load_reporter::LoadReporter;
+pub use self::load_reporter::{CpuMeter, LoadMeters};
 use self::pending_flushes::PendingFlushes;
 pub use self::received_request::ReceivedRequest;
 use crate::directory_locks::{DirectoryLock, DirectoryLocks};
@@ -84,7 +83,7 @@ struct Session {
     /// Send only what this version has.
     version: ProtocolVersion,
     is_open: bool,
-    has_reported_cpu_shortage: bool,
+    reported_cpu_shortage: CpuShortage,
     /// That of the last mutation in the store.
     last_sequence: Sequence,
     flushes: PendingFlushes,
@@ -345,12 +344,12 @@ impl ReplicaShard {
     }
 
     fn answer_ping(&mut self) {
-        let lacks_cpu = self.config.load_meters.lacks_cpu.load(Ordering::Relaxed);
+        let shortage = self.config.load_meters.cpu.get_shortage();
         if let Some(session) = &mut self.session
             && session.version >= ProtocolVersion::V6
-            && std::mem::replace(&mut session.has_reported_cpu_shortage, lacks_cpu) != lacks_cpu
+            && std::mem::replace(&mut session.reported_cpu_shortage, shortage) != shortage
         {
-            self.send_response(Response::CpuShortage(lacks_cpu));
+            self.send_response(Response::CpuShortage(shortage));
         }
         self.send_response(Response::Pong);
     }

@@ -55,7 +55,7 @@ impl ReplicaShard {
             link_number,
             version,
             is_open: false,
-            has_reported_cpu_shortage: false,
+            reported_cpu_shortage: Default::default(),
             last_sequence,
             flushes,
         });

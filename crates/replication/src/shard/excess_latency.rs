@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use pipevol_protocol::{Sequence, SlownessCause};
+use pipevol_protocol::{CpuShortage, Sequence, SlownessCause};
 
 use crate::timing::{
     BACKLOG_TIMEOUT, CPU_SHORTAGE_SYNC_TIMEOUT, CPU_SHORTAGE_TIMEOUT, SILENCE_TIMEOUT,
@@ -141,8 +141,7 @@ pub(super) struct ExcessLatency {
     pub has_slow_link: bool,
     /// Pings up to this excess wait behind the shard's own writes, as a comparison has shown at this time.
     pub queueing_delay: Option<(Duration, Instant)>,
-    /// See [`pipevol_protocol::Response::CpuShortage`]. Its late pings then show no fault of the link.
-    pub lacks_cpu: bool,
+    pub cpu_shortage: CpuShortage,
 }
 
 /// Whether a ping with `excess` is late beside the other members' `reference_round_trip`.
@@ -166,7 +165,7 @@ impl ExcessLatency {
             late_pings_since: None,
             has_slow_link: false,
             queueing_delay: None,
-            lacks_cpu: false,
+            cpu_shortage: CpuShortage::None,
         }
     }
 
@@ -194,15 +193,24 @@ impl ExcessLatency {
         self.latencies.peak = self.latencies.peak.div_f64(divisor);
     }
 
-    /// Whether it needs frequent pings. Those would take the remaining CPU time of a node that lacks it.
+    pub fn lacks_cpu(&self) -> bool {
+        self.cpu_shortage != CpuShortage::None
+    }
+
+    /// Its late pings then show no fault of the link.
+    pub fn is_cpu_saturated(&self) -> bool {
+        self.cpu_shortage == CpuShortage::Saturated
+    }
+
+    /// Whether it needs frequent pings. Those would take the remaining CPU time of a saturated node.
     pub fn is_awaited(&self) -> bool {
-        !self.lacks_cpu
+        !self.is_cpu_saturated()
             && (self.excess.find_longest() >= AWAITED_THRESHOLD || self.late_pings_since.is_some())
     }
 
     /// The limits for a stall of its pings or writes, and for a sync.
     pub fn get_limits(&self) -> (Duration, Duration) {
-        match self.lacks_cpu {
+        match self.lacks_cpu() {
             true => (CPU_SHORTAGE_TIMEOUT, CPU_SHORTAGE_SYNC_TIMEOUT),
             false => (SLOW_TIMEOUT, SLOW_SYNC_TIMEOUT),
         }
@@ -240,7 +248,10 @@ impl ExcessLatency {
 
         let queueing_delay = self.queueing_delay.map_or(Duration::ZERO, |(delay, _)| delay);
         // Every one of its pings must be late, so one late ping of another member must not excuse them all.
-        if is_late_ping(ping, reference.standing_ping) && ping > queueing_delay && !self.lacks_cpu {
+        if is_late_ping(ping, reference.standing_ping)
+            && ping > queueing_delay
+            && !self.is_cpu_saturated()
+        {
             self.late_pings_since.get_or_insert(now);
         } else {
             self.reset_late_pings();

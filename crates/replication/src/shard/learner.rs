@@ -94,7 +94,7 @@ impl Learner {
             self.late_at = now;
             let cause = match latency.late_pings_since {
                 Some(_) => SlownessCause::Link,
-                None if has_lag && latency.lacks_cpu => SlownessCause::Cpu,
+                None if has_lag && latency.is_cpu_saturated() => SlownessCause::Cpu,
                 None => SlownessCause::Disk,
             };
             history.record_slowness(now, cause, latency.excess.find_longest());

@@ -304,8 +304,8 @@ impl ShardController {
             }
             Response::Flushed(round) if is_open => self.replicas.handle_flushed(index, round),
             Response::Stopping if is_open => self.handle_stop_notice(now, index),
-            Response::CpuShortage(lacks_cpu) if is_open => {
-                state.latency.lacks_cpu = lacks_cpu;
+            Response::CpuShortage(shortage) if is_open => {
+                state.latency.cpu_shortage = shortage;
                 Ok(())
             }
             Response::Pong if is_open => self.handle_pong(now, index),

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use pipevol_protocol::{DiskId, Slowness, SlownessCause};
 
 use super::distance::{Distance, RackDistances};
-use super::excess_latency::{CheckInput, Latencies, Symptom, select_reference};
+use super::excess_latency::{CheckInput, ExcessLatency, Latencies, Symptom, select_reference};
 use super::failure_detector::{Verdict, WaitKind};
 use super::health::is_recent;
 use super::link_comparison::LinkComparison;
@@ -73,9 +73,11 @@ impl SlowHistory {
     }
 
     /// A shortage may explain the earlier incidents, so they do not extend the probation.
-    fn record_cpu_shortage(&mut self, now: Instant) {
-        self.cpu_shortage_at = Some(now);
-        (self.incident_count, self.eviction_count) = (0, 0);
+    fn record_cpu_shortage(&mut self, now: Instant, latency: &ExcessLatency) {
+        if latency.lacks_cpu() {
+            self.cpu_shortage_at = Some(now);
+            (self.incident_count, self.eviction_count) = (0, 0);
+        }
     }
 
     /// The value changes only with its cause or its power of two, since each change is a report.
@@ -259,9 +261,7 @@ impl SlowReplicas {
                 reference.ping,
             );
             link.latency.distance = distance.map(|distance| distance.min(rack_distance));
-            if link.latency.lacks_cpu {
-                history.record_cpu_shortage(now);
-            }
+            history.record_cpu_shortage(now, &link.latency);
             let short_silence_at = history.short_silence_at;
             let input = CheckInput {
                 now,
@@ -289,7 +289,7 @@ impl SlowReplicas {
                 history.has_open_incident &= latency.excess.write >= SILENCE_TIMEOUT;
                 // The member stays. If the delay lasts, the manager moves it, which keeps every copy.
                 if let Some(delay) = latency.find_standing_delay(&reference)
-                    && latency.lacks_cpu
+                    && latency.is_cpu_saturated()
                     && clients.has_recent_request
                 {
                     history.record_slowness(now, SlownessCause::Cpu, delay);
@@ -297,7 +297,7 @@ impl SlowReplicas {
                 continue;
             };
             history.record_symptom(now);
-            let is_cpu_shortage = latency.lacks_cpu && symptom.may_be_cpu_shortage();
+            let is_cpu_shortage = latency.lacks_cpu() && symptom.may_be_cpu_shortage();
             let cause = if is_cpu_shortage { SlownessCause::Cpu } else { symptom.get_cause() };
             history.record_slowness(now, cause, latency.excess.find_longest());
             // A member that must stay is only marked, unless its requests make no progress. The status then names it.

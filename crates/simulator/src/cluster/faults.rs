@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use pipevol_checker::Request;
 use pipevol_manager::rules::{Records, contains_volumes, prepare_restored_records};
-use pipevol_protocol::{BLOCK_SIZE, ShardKey, VolumeId};
+use pipevol_protocol::{BLOCK_SIZE, CpuShortage, ShardKey, VolumeId};
 use pipevol_store::disk::{FileId, FileKind};
 use pipevol_store::memory_disk::MemoryDisk;
 use pipevol_supervision::HandoverStep;
@@ -293,9 +293,9 @@ impl Cluster {
     }
 
     /// Sets only what the running process reports. [`Self::pause_node`] takes its CPU time.
-    pub fn set_cpu_shortage(&mut self, node: NodeId, lacks_cpu: bool) {
-        tracing::trace!("fault: {node} has lacks_cpu {lacks_cpu}");
-        self.get_replica(node).0.set_cpu_shortage(lacks_cpu);
+    pub fn set_cpu_shortage(&mut self, node: NodeId, shortage: CpuShortage) {
+        tracing::trace!("fault: {node} has the CPU shortage {shortage:?}");
+        self.get_replica(node).0.set_cpu_shortage(shortage);
     }
 
     /// Lets other files fill the disk up to `available_bytes`. `None` removes those files.

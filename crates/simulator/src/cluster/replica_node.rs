@@ -5,7 +5,8 @@ use std::net::SocketAddr;
 
 use pipevol_api::{Assignments, DiskReport, NodeReport, Permissions, ReplicaDeletion};
 use pipevol_protocol::{
-    DiskId, Epoch, Frame, OpenRequest, Refusal, Request, Response, ShardKey, VerifiedRequest,
+    CpuShortage, DiskId, Epoch, Frame, OpenRequest, Refusal, Request, Response, ShardKey,
+    VerifiedRequest,
 };
 use pipevol_replication::{
     DirectoryLocks, LinkId, LoadMeters, ReceivedRequest, ReplicaAction, ReplicaShard,
@@ -114,9 +115,9 @@ impl ReplicaNode {
         self.process.iter().flat_map(|process| process.copy_links.iter_routes())
     }
 
-    pub fn set_cpu_shortage(&self, lacks_cpu: bool) {
+    pub fn set_cpu_shortage(&self, shortage: CpuShortage) {
         let process = self.process.as_ref().expect("the node is running");
-        process.load_meters.lacks_cpu.store(lacks_cpu, std::sync::atomic::Ordering::Relaxed);
+        process.load_meters.cpu.set_shortage(shortage);
     }
 
     pub fn begin_shutdown(&mut self, context: &mut Context) {

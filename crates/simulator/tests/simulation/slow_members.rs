@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use pipevol_api::ManagerPolicy;
 use pipevol_checker::Request;
-use pipevol_protocol::{Operation, SlownessCause, VolumeEventKind, VolumeId};
+use pipevol_protocol::{CpuShortage, Operation, SlownessCause, VolumeEventKind, VolumeId};
 use pipevol_replication::{STRIPE_BYTES, ShardLimits};
 
 use crate::rebuild::damage_block;
@@ -306,18 +306,18 @@ fn short_silence_is_tolerated_while_the_controller_waits_for_cores() -> CheckRes
 #[test]
 fn member_that_lacks_cpu_time_stays_until_a_pause_of_1_s() -> CheckResult {
     let mut simulation = start_volume(ClusterConfig::default())?;
-    simulation.cluster.set_cpu_shortage(SLOW_NODE, true);
+    simulation.cluster.set_cpu_shortage(SLOW_NODE, CpuShortage::Saturated);
     set_delay(&mut simulation, 10 * MILLISECOND);
     run_load(&mut simulation, 3 * SECOND)?;
     let slowness = simulation.get_replica_status(SLOW_NODE).slowness;
     assert_eq!(slowness.map(|slowness| slowness.cause), Some(SlownessCause::Cpu));
     set_delay(&mut simulation, Duration::ZERO);
-    simulation.cluster.set_cpu_shortage(SLOW_NODE, false);
+    simulation.cluster.set_cpu_shortage(SLOW_NODE, CpuShortage::None);
     for _ in 0..3 {
         run_pause(&mut simulation, 250 * MILLISECOND)?;
     }
     assert_eq!(simulation.get_eviction_count(), 0);
-    simulation.cluster.set_cpu_shortage(SLOW_NODE, true);
+    simulation.cluster.set_cpu_shortage(SLOW_NODE, CpuShortage::Saturated);
     run_load(&mut simulation, SECOND)?;
     run_pause(&mut simulation, 800 * MILLISECOND)?;
     for eviction_count in 1..4 {
@@ -329,13 +329,13 @@ fn member_that_lacks_cpu_time_stays_until_a_pause_of_1_s() -> CheckResult {
 }
 
 #[test]
-fn learner_joins_once_a_cpu_shortage_explains_its_delay() -> CheckResult {
+fn only_saturated_cores_explain_a_steady_delay() -> CheckResult {
     let mut simulation = start_volume(ClusterConfig::default())?;
     set_delay(&mut simulation, 10 * MILLISECOND);
-    for lacks_cpu in [false, true, false] {
-        simulation.cluster.set_cpu_shortage(SLOW_NODE, lacks_cpu);
+    for shortage in [CpuShortage::None, CpuShortage::Saturated, CpuShortage::Intermittent] {
+        simulation.cluster.set_cpu_shortage(SLOW_NODE, shortage);
         run_load(&mut simulation, 2 * SECOND)?;
-        assert_members(&simulation, &REPLICAS[usize::from(!lacks_cpu)..]);
+        assert_members(&simulation, &REPLICAS[usize::from(shortage != CpuShortage::Saturated)..]);
     }
     Ok(())
 }
@@ -344,7 +344,7 @@ fn learner_joins_once_a_cpu_shortage_explains_its_delay() -> CheckResult {
 fn cpu_shortage_excuses_a_stalled_sync_for_4_s() -> CheckResult {
     let config = ClusterConfig { added_staging_chunk_count: 400, ..Default::default() };
     let mut simulation = start_volume(config)?;
-    simulation.cluster.set_cpu_shortage(SLOW_NODE, true);
+    simulation.cluster.set_cpu_shortage(SLOW_NODE, CpuShortage::Saturated);
     set_delay(&mut simulation, 10 * MILLISECOND);
     run_load(&mut simulation, SECOND)?;
     let faults = DiskFaults { stalls_syncs: true, ..Default::default() };
@@ -361,7 +361,7 @@ fn member_that_keeps_lacking_cpu_time_is_moved_without_losing_a_copy() -> CheckR
     let config = ClusterConfig { replica_node_count: 4, manager_policy, ..Default::default() };
     let mut simulation = start_volume(config)?;
     let slow_node = simulation.cluster.list_member_nodes(VOLUME)[0];
-    simulation.cluster.set_cpu_shortage(slow_node, true);
+    simulation.cluster.set_cpu_shortage(slow_node, CpuShortage::Saturated);
     let delay = NetworkFaults { constant_delay: 10 * MILLISECOND, ..Default::default() };
     simulation.cluster.set_network_faults(slow_node, delay);
     while simulation.cluster.list_member_nodes(VOLUME).contains(&slow_node) {

@@ -133,18 +133,23 @@ fn select_symptom(symptoms: Vec<Symptom>, has_slow_device: bool) -> Option<Sympt
     let is_majority =
         |cause| 2 * delays.iter().filter(|(_, other)| *other == cause).count() > delays.len();
     Some(match () {
+        _ if has_slow_device => Symptom::LateDisk(delay),
         _ if is_majority(SlownessCause::Cpu) => Symptom::CpuShortage(delay),
-        _ if is_majority(SlownessCause::Link) && !has_slow_device => Symptom::LateLink(delay),
+        _ if is_majority(SlownessCause::Link) => Symptom::LateLink(delay),
         _ => Symptom::LateDisk(delay),
     })
 }
 
+/// A pause of the whole host delays its device's requests too, but no longer than its timers.
 fn has_slow_device(cluster: &Cluster, disk: DiskId) -> bool {
     let mut stages = cluster.get_disk_node(disk).session.iter().flat_map(|session| &session.stages);
+    let timers = stages.clone().filter(|report| report.stage == Stage::LoopLag);
+    let pause =
+        Duration::from_micros(timers.map(|report| report.latency.max_us).max().unwrap_or(0));
     stages.any(|report| {
         report.scope.disk == Some(disk)
             && matches!(report.stage, Stage::DeviceRead | Stage::DeviceWrite | Stage::DeviceSync)
-            && Duration::from_micros(report.latency.max_us) >= MIN_SLOW_DEVICE_LATENCY
+            && Duration::from_micros(report.latency.max_us) >= MIN_SLOW_DEVICE_LATENCY + pause
     })
 }
 
