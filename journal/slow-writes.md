@@ -228,6 +228,9 @@ Those at 80,000 followed higher loads, whose subtasks may have remained.
 The rule now needs three loops, and a mean of 40% over 64 ms on a quarter of them. At 256,000 writes/s a replica's busiest loop of four had 48 to 62%, and four of the controller's eight had about 60% or more. When the
 controller offloaded at 80,000, only its connection's loop was above 40%. Rates near 128,000 can fall on either side.
 
+The final rule was only checked on a busy Zen 5 VM, at real-time priority, whose latencies mean nothing. All busy loops polled at 256,000 writes/s (13.9 and 14.1 cores), some at 128,000 (8.2), and the links' loops did not at 80,000
+(4.3 and 4.2, with the controller still offloading after the higher rates).
+
 ### Channels that take turns again
 
 At 400,000 writes/s one channel is saturated, so the overflow's backlog of 1 MiB is permanent. The channels now take turns once their subtasks together have 88% of a core.
