@@ -106,7 +106,7 @@ These ran alternately on an idle 32-core VM, with 15 volumes and 80,000 writes/s
 | `guest` at a load average of 90 | **209, 301** and 189 |
 | `systemd`, whose daemons are emulated too | 2,523, with no error |
 
-The end-to-end test `clients_of_every_frontend_continue_and_only_those_with_tls_reconnect` failed once after these changes, and its message was not kept. It then passed 36 times, and the cause is unknown.
+The end-to-end test `clients_of_every_frontend_continue_and_only_those_with_tls_reconnect` failed once after these changes, and its message was not kept. It then passed 36 times, 21 more at a load average of about 65, and 13 more with four copies on two cores at nice 19, where each run took six times as long. The cause is unknown.
 
 ## What remains
 

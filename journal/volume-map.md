@@ -63,6 +63,15 @@ I aimed at that window: under two verifying loads, each round resized the volume
 I kept no kernel log that proves it. One round on each kernel paused for 35 s, as requests have the long timer during a resize. No read returned wrong data. The mapper cannot hold back a device's requests, so it cannot close the window.
 A queue depth of 4 during the resize did not shorten it under emulation (278, 206 and 169 ms, against 371, 164 and 163 ms at depth 128), and was dropped.
 
+These ways to close the window were considered from the driver's behaviour above, and none was built:
+
+| Option | Why not |
+|---|---|
+| Route the device through a relay in the mapper during the resize, which repeats requests after a crash | A crash of the mapper would then have the same window, and each of the two changes of socket pauses for up to 2 s. |
+| Keep a duplicate of the controller's end of the socket | The requests that the dead controller had read would still get no reply. |
+| Freeze the file system first | That stops no read, and no user of the raw device. |
+| Map the largest size, and grow a device-mapper target above it | A suspension holds requests without the netlink lock, so this would work. But every request would pass a second driver, and each mapping would have two devices to recover. |
+
 Every step that drains the queue runs on a thread of its own, because it may need a reconnect to finish.
 
 ## Other decisions

@@ -16,4 +16,7 @@ is right in the first, and silently loses flushed writes in the second. The memb
 decide it, because it follows a flush by up to 1 s. An exact record would add a third sync to each flush. So the operator decides, with a
 [salvage](../../docs/runbook.md#salvage) from the kept replicas.
 
+**An upper bound does not help either.** A member could log, with each sync and at no further cost, whether a client's flush had asked for it. A tail that no flush has asked for could then be dropped. But a database flushes
+all the time, so its synced tail is nearly always one that a flush has asked for, and those are the two histories above. It was not built.
+
 **Test.** `flushed_block_is_readable_after_a_power_loss_and_index_damage_on_one_member` is expected to fail.

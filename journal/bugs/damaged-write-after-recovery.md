@@ -105,3 +105,4 @@ The product's has it, because the flush now waits for that sync, so the image op
 
 The read still fails if 0.5.0 served the last epoch, which `takeover_after_a_recovery_serves_no_older_version_of_an_unreadable_block` shows to be necessary. It also fails if no member proves its continuity, as it
 [does without a recovery](damaged-newest-member-serves-alone.md), if a takeover had recorded a possible loss before the metadata was lost, or if a member has lost power and the cluster is below feature level 6. No data is overwritten: a member that has an older version of the block is evicted and kept.
+`recovery_after_a_power_loss_of_every_member_discards_a_damaged_unacknowledged_write` is expected to fail.

@@ -83,7 +83,16 @@ Seed 3267 then found a bug in the first version: a retained version that was no 
 
 The check of the runs is stricter after a revert. That part comes from reasoning, and no test needs it.
 
+## A repaired block that was also trimmed
+
+A snapshot's block was still lost if the head had trimmed it since the last checkpoint. The repair's prune drops a `Zero` version that hides nothing, and the merge could not see what that one hid.
+
+**Fix.** The retained runs also take the memtable's `Zero` versions of such a block. The restoration applies the test that it already had for the runs' own: a `Zero` version stays if it hides content that a view still sees.
+The repair of a damaged version passes that test, because the damaged version is in the runs.
+
+**Tests.** `read_errors_just_after_a_trim_and_a_repair_of_one_block_do_not_lose_it` was an expected failure, and passes for a short and a long trim, also after a power loss. The random test above, which compares every block that is not lost with the model, passed 20,000 seeds.
+
 ## What remains
 
-A replica still loses a block that a peer has just repaired, if the block has also been trimmed, if the repair removed a version, or if it arrived while the failing checkpoint ran. The block is copied again from that peer.
-`read_errors_just_after_a_trim_and_a_repair_of_one_block_do_not_lose_it` is expected to fail. The fourth option above would close this.
+A replica still loses a block that a peer has just repaired if the repair arrived while the failing checkpoint ran, or if it removed a version. A trimmed block is still lost if the repair added a version that the replica lacked, or after a revert. The block is copied again from that peer.
+`repair_during_the_read_errors_of_a_checkpoint_is_not_lost` is expected to fail. The fourth option above would close all of these.

@@ -36,3 +36,5 @@ waits for a salvage, and nothing is erased.
 
 A fix needs a third store into which each shard is copied from another source, or a healthy set for each shard. Neither was
 attempted. `volume_serves_after_a_power_loss_if_each_member_has_a_damaged_last_write_of_another_shard` is expected to fail.
+
+The case needs at least two shards. Since 0.6.0, a new volume has one unless it asks for more.

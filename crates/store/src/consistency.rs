@@ -155,6 +155,8 @@ pub fn check_retained_runs(structure: Structure, retained: &RetainedRuns) -> Res
 }
 
 pub fn check_retained_repairs(structure: Structure, repairs: &RetainedRepairs) -> Result<()> {
-    let is_valid = are_valid_entries(&repairs.entries, &(0..BLOCK_LIMIT));
+    let is_valid = are_valid_entries(&repairs.entries, &(0..BLOCK_LIMIT))
+        && are_valid_entries(&repairs.zeros, &(0..BLOCK_LIMIT))
+        && repairs.zeros.iter().all(Entry::is_zero);
     require(structure, is_valid, "an invalid retained repair")
 }

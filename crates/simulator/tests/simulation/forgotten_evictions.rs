@@ -250,6 +250,13 @@ fn recovery_discards_a_damaged_unacknowledged_write_of_a_member_that_has_lost_po
     check_read_of_damaged_write_after_faults(&REPLICAS[1..], Interruption::None)
 }
 
+/// Open: see journal/bugs/damaged-write-after-recovery.md.
+#[test]
+#[should_panic(expected = "no fault explains DataLost")]
+fn recovery_after_a_power_loss_of_every_member_discards_a_damaged_unacknowledged_write() {
+    check_read_of_damaged_write_after_faults(&REPLICAS, Interruption::None).unwrap();
+}
+
 /// Replica 0 is evicted and a write is flushed. The `rolled_back` replicas then return to images from before both, and
 /// every process and the metadata are lost. Returns both versions of the block.
 fn roll_back_members(rolled_back: &[NodeId]) -> CheckResult<(Simulation, [Vec<u8>; 2])> {

@@ -97,9 +97,7 @@ impl Checkpoint<'_> {
         }
         let capacity =
             MAX_RETAINED_REPAIR_COUNT.saturating_sub(contents.damage.count_retained_repairs());
-        let backdated =
-            if unread.backdated.len() <= capacity { &unread.backdated[..] } else { &[] };
-        let repairs = RetainedRepairs::select(backdated, &self.memtable);
+        let repairs = RetainedRepairs::select(&unread.backdated, &self.memtable, capacity);
         // The active memtable's repairs are not in the new index yet, and so cannot be retained.
         for (memtable, retained) in memtables.iter().zip([&repairs, &RetainedRepairs::default()]) {
             for change in

@@ -62,7 +62,7 @@ impl RetainedRuns {
                 versions.remove(&key);
             }
         }
-        for entry in repaired.iter().chain(entries) {
+        for entry in repaired.iter().chain(self.repairs.find_zeros(range)).chain(entries) {
             let Some(loss) = self.scope.find_loss(entry.block) else { continue };
             let zeros = loss.iter_trims().map(|trim| Entry::new_zero(entry.block, trim));
             let kept = loss.affects_view(entry.generation, catalog).then_some(*entry);
@@ -85,7 +85,7 @@ impl DamageRecord {
     }
 
     pub fn count_retained_repairs(&self) -> usize {
-        self.retained.iter().map(|runs| runs.repairs.entries.len()).sum()
+        self.retained.iter().map(|runs| runs.repairs.count_versions()).sum()
     }
 
     pub fn is_retained(&self, block: Block) -> bool {
@@ -186,7 +186,8 @@ pub async fn restore_window(
             break;
         }
         range.end = first_damaged.map_or(older.end, |blocks| blocks.start);
-        let ambiguous_block = runs.repairs.find_ambiguous_block(&older.entries, visibility);
+        let ambiguous_block =
+            runs.repairs.find_ambiguous_block(range.clone(), &older.entries, visibility);
         if ambiguous_block == Some(start) {
             (range.end, restoration.has_corrupt_layer) = (start + 1, true);
             break;

@@ -267,11 +267,45 @@ fn trim_that_a_repair_has_dropped_does_not_return_with_its_run() {
     assert_ne!(driver.read_blocks(block..block + 1), [Some(Content::Zero)]);
 }
 
+#[test]
+fn read_errors_just_after_a_trim_and_a_repair_of_one_block_do_not_lose_it() {
+    // The second trim is long enough to be a range change.
+    for trim in [8..9, 8..14] {
+        let mut driver = fail_reads_after_changes([CREATE_SNAPSHOT, Mutation::Trim(trim)]);
+        for _ in 0..2 {
+            assert_eq!(driver.read_view(View::Snapshot(SNAPSHOT), 8..9), [get_content(8)]);
+            assert_eq!(driver.read_blocks(8..9), [Some(Content::Zero)]);
+            driver = cut_power_after_sync(driver, &mut SmallRng::seed_from_u64(0));
+        }
+        assert_eq!(scan_until_final(&mut driver).lost_ranges, []);
+        check_space_returns(&mut driver);
+    }
+}
+
 /// Open: see `journal/bugs/index-read-error-becomes-loss.md`.
 #[test]
 #[should_panic(expected = "block 8 stays lost")]
-fn read_errors_just_after_a_trim_and_a_repair_of_one_block_do_not_lose_it() {
-    let mut driver = fail_reads_after_changes([CREATE_SNAPSHOT, Mutation::Trim(8..9)]);
+fn repair_during_the_read_errors_of_a_checkpoint_is_not_lost() {
+    let mut driver = open_indexed(0);
+    driver.apply_mutations([CREATE_SNAPSHOT]);
+    let build_repair = |block| {
+        let version =
+            (VersionKey { block, generation: Generation(0) }, BlockRun::Data(get_block(block)));
+        StoreRequest::Repair {
+            tag: TAG,
+            token: FIRST_TOKEN,
+            ranges: Vec::new(),
+            versions: vec![version],
+        }
+    };
+    // The checkpoint of the first repair must read the page, and retries that during the second.
+    driver.send_request(build_repair(10)).unwrap();
+    driver.is_failing = is_second_page_read;
+    driver.store.handle_request(driver.now, StoreRequest::Checkpoint { tag: TAG });
+    driver.complete_requests();
+    driver.send_request(build_repair(8)).unwrap();
+    driver.wait_until_idle();
+    driver.is_failing = |_| false;
     let blocks = driver.read_view(View::Snapshot(SNAPSHOT), 8..9);
     assert_eq!(blocks, [get_content(8)], "block 8 stays lost");
 }
