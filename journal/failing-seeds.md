@@ -30,6 +30,8 @@ commit; a later commit may give the seed another schedule. Models diagnosed them
 | A working copy near 4bca34b4 | 24,778 from 1084241236356 | 0 | |
 | a7c02440 | 7,004 from 171677136344 | 0 | |
 | 6e04b119 | 200,000 from 456263534600 | 8 | [Eight seeds](#the-seeds-of-6e04b119), of which three are false reports |
+| Two working copies before 2fed9ee5 | 14,000 from 48356520925, and 12,000 from 650351550267 | 0 | |
+| A working copy just before fb2a6bc1 | 10,000 from 239892535783 | 1 | A [forgotten volume that had never served](bugs/unserved-volume-is-forgotten.md) (239892540603) |
 
 Two open bugs can still fail a seed: [what remains](bugs/damaged-write-after-recovery.md#what-remains) of that unreadable write, and the two members with damaged last writes.
 The replays of the six seeds of 643f3c7 and d259a13 show each cause, so none of those verdicts is only probable.

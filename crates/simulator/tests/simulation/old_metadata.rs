@@ -1030,3 +1030,30 @@ fn recovery_keeps_the_possible_loss_of_another_history() -> CheckResult {
     replace_revoked_export(&mut simulation)?;
     simulation.check_recovery()
 }
+
+/// Open: see journal/bugs/unserved-volume-is-forgotten.md.
+#[test]
+#[should_panic(expected = "the recovery has forgotten the clone")]
+fn clone_that_has_never_served_is_recovered_from_empty_metadata() {
+    let run_scenario = || -> CheckResult<_> {
+        let mut simulation = start_used_volume(ClusterConfig::default())?;
+        let request = prepare_clone(&mut simulation)?;
+        let snapshot_intent = simulation.cluster.get_membership(VOLUME).completed_intent;
+        simulation.start_admin_request(request);
+        while simulation.cluster.get_membership(VOLUME).completed_intent == snapshot_intent {
+            simulation.run_for(10 * MICROSECOND)?;
+        }
+        [CONTROLLER, OTHER_CONTROLLER]
+            .into_iter()
+            .try_for_each(|node| simulation.cluster.kill_node(node))?;
+        simulation.wait_until(60 * SECOND, "the clone", |simulation| {
+            simulation.is_administrator_idle()
+        })?;
+        assert!(simulation.list_volumes().contains(&CLONE), "the clone command has failed");
+        restart_from_metadata(&mut simulation, Records::new(), false)?;
+        simulation.run_for(10 * SECOND)?;
+        recover_metadata(&mut simulation, false)?;
+        call_manager(&mut simulation, |manager, _| manager.get_volume("volume-2"))
+    };
+    run_scenario().unwrap().expect("the recovery has forgotten the clone");
+}
