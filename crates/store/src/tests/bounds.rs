@@ -334,10 +334,19 @@ fn open_scaled_store() -> Driver {
 fn reopened_store_keeps_the_space_that_it_had_allocated_ahead() {
     let mut driver = open_scaled_store();
     (0..3).for_each(|_| _ = overwrite_steadily(&mut driver));
-    let used_bytes = driver.disk.get_used_bytes();
+    // A store does not report that space as used.
+    let count_reserve_bytes = |driver: &Driver| {
+        driver.disk.get_used_bytes() - driver.store.get_progress().space.used_bytes
+    };
+    let (used_bytes, reserve_bytes) = (driver.disk.get_used_bytes(), count_reserve_bytes(&driver));
+    assert!(reserve_bytes >= 15 * MIB, "{reserve_bytes}");
     let mut driver = reopen_store(driver, 256 * MIB);
+    assert!(count_reserve_bytes(&driver).abs_diff(reserve_bytes) <= MIB);
+    // These writes raise the lookahead to its limit again.
+    write_randomly(&mut driver, 64 * MIB, 16 * MIB, |_| {});
+    assert!(driver.peak_used_bytes <= used_bytes + MIB, "{}", driver.peak_used_bytes);
+    assert_eq!(driver.io_counts[FileKind::Segment as usize].release_count, 0);
     assert_eq!(overwrite_steadily(&mut driver), 0);
-    assert!(driver.peak_used_bytes <= used_bytes + 2 * MIB, "{}", driver.peak_used_bytes);
     let mut driver = reopen_store(driver, 256 * MIB);
     driver.wait_until_idle();
     assert!(driver.disk.get_used_bytes() <= 81 * MIB, "{}", driver.disk.get_used_bytes());
