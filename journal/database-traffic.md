@@ -37,6 +37,9 @@ Rates are in thousands of requests a second at depth 64, through NBD unless stat
 | The first 200 ms of the main job after 12 s of idle time: p50, ms | 1.2, 2.7, 3.4 | 1.3, 3.4, 1.2 |
 | Its p99, ms | 4.7, 7.2, 12.7 | 8.9, 22, 17 |
 
+With one shard, commit 824dbe03 had three trials of 2 s on 1 GiB of a quiet VM. Reads beside 1,228 to 1,460 MiB/s of sequential writes had a p50 of 1.34, 1.20 and 1.13 ms, and a p99 of 2.7, 4.5 and 5.9 ms.
+So they do not wait behind those writes with one shard either.
+
 ## One copy on ext4
 
 | Case | 0.6.0 | 0.5.0 |

@@ -121,6 +121,9 @@ A trace of 370 commits with polling, on a busy VM whose synced write took 204 µ
 
 So the two rounds take exactly two synced writes, and the rest is a round trip of six hops. Three times is within reach only on a disk whose synced write takes as long as that round trip, which is 0.2 ms.
 
+Commit 824dbe03, on a third quiet VM, took 0.52, 0.50 and 0.62 ms beside synced writes of 0.106, 0.125 and 0.151 ms: **4.9, 4.0 and 4.1 times.** The disk's synced write is two device requests and a commit is five, because the
+markers are two files. A commit on RAM disks takes 0.36 ms, of which 0.15 ms is not the device, and that is more than the one synced write that the aim leaves.
+
 ## The journal's own loop
 
 The shared flush first ran on a worker thread, so each round woke that thread and then the disk's loop. That loop cannot wait for a flush, because

@@ -51,6 +51,8 @@ time in each shard, so its pauses can still miss each other, and so can those fo
 
 With those pauses, a lossy link also passed for one that keeps up, and cost a light client a p99 of 72 ms. Pacing now starts only if the members had a write in flight at every check, and the learner had no stall.
 
+A learner whose own disk nearly kept up [passed for one too](slow-disk.md#a-slow-period-cost-writes-100-ms-after-the-eviction), so the writes do not pause for one that alone reports slow writeback.
+
 A replica that could not keep up with the writes alone does not slow them during its rebuild either. Once the manager accepts its slowness, the client runs at its rate, so that the rebuild ends.
 
 ## Not built

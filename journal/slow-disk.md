@@ -81,7 +81,7 @@ Injected stalls on RAM disks, with the final version, on 3 GiB for 5 or 6 s (one
 The last row gains nothing, and the cause is not known. One guess is the first use of the controller's memory, which unlike the ring is not touched ahead of need.
 A replica's resident memory was 4.3 to 4.6 GiB in these runs, against 0.13 in 0.5.0, because the saturating load that aged the volume had just sized its ring.
 
-### Where the time goes
+### Where the time went in run 1
 
 | | Run 1 | Limit |
 |---|---|---|
@@ -198,13 +198,83 @@ Three other differences are untested. The store writes to newly allocated space,
 aged the volume or the deletion of the probe's 16 GiB, on a file system that discards. On a busy VM, a store of 1.5 GiB fell seconds behind after 25 s in which it allocated and freed under 60 MiB,
 so the first is not necessary, although other programs shared that disk. The next trial should record the device's discards and the store's allocations for each second, after a minute of rest.
 
-## What remains
+That guess was [tested on another VM](#one-shard-against-two), and did not hold there.
 
-- The flush target, the write p99 with one shard, and three clean trials of 60 s on the final version.
-- A stall of 500 ms on both of two members still delays writes by tens of milliseconds at 256,000/s.
-- A saturating writer still builds a backlog of 2 s before it is slowed down, and its volume's flushes wait for that. In 0.5.0 the backlog was at most 32 MiB.
-- A batch without allocated slots still waits for the whole backlog. Steady trials had none, but a run of 40 s that began on a young volume and had six restarts of the replica had 7,000, probably because a
-  store that has just opened knows of no allocated space. A slow period at such a time would reach the writes.
+## One shard against two
+
+Later trials with one shard had a write p99 of 239, 75 and 1.65 ms, with 1, 2 and 0 evictions, where two shards had had 1.8 to 2.0 ms on other VMs. The suspicion was a limit of each store, such as its window,
+which one shard halves. These are trials of 60 s on 4 GiB with commit f9d8bb59, in this order on one quiet 32-core VM. The driver now prints each second, and the slow stages of `volume stats`. The probe ran by hand, and has since become its option.
+
+```sh
+experiments/measure_slow_disk.py --disk-directory /var/tmp --size-gib 4 --create "--shards 1" --timeline --stages --probe
+```
+
+| Load | Write p50; p99; longest, ms | Flush p50; p99, ms | Evictions | Cores | Device writes/s; MiB/s; flushes/s; queue |
+|---|---|---|---|---|---|
+| One shard | 0.84; **1.51**; 10 | 1.8; 45 | 0 | 4.4 | 24,000; 345; 1,007; 5 |
+| Two shards | 0.75; **1.46**; 8 | 1.8; 45 | 0 | 4.5 | 24,000; 374; 1,065; 4 |
+| The probe, on 16 GiB | No backlog | | | | 17,000; 318; 500; 1 |
+| One shard | 0.86; **1.56**; 6 | 2.0; 44 | 0 | 4.5 | 24,000; 348; 1,005; 6 |
+| fio with the store's counts, in runs of 16 KiB with holes | No backlog | | | | 24,000; 344; 1,000; 2 |
+| The same without holes | No backlog | | | | 24,000; 344; 1,000; 2 |
+
+- **One shard is no regression.** The flush p99 is the injected stall of 50 ms, and no `device_` stage but that one exceeded 12 ms.
+- **The store's requests do not provoke a slow period by themselves.** This VM's disk had none in six minutes, under the store or under fio. So they depend on the host, although the store may meet them sooner than the probe does.
+- **The store allocates and discards almost nothing.** In steady state it discarded 8 MiB, presumably a journal segment, every 20 s or less often. A checkpoint adds 17 MiB every other second. This ext4 has no journal, so there were no commits of one to count.
+- **One eviction preceded the third trial.** The saturating load that ages the volume leaves a backlog of up to 2 s, and the first flush then evicts the member after 1 s. It joined again 3 s later. Earlier counts included such evictions,
+  so the driver now ends that backlog and counts only those of the trial.
+
+### A slow period cost writes 100 ms after the eviction
+
+A latency of 12 ms for each request models a slow period, because the window then allows 10,700 requests/s. With it for 10 s on one replica of a busy VM, the member was evicted after 2 s, as intended. Five seconds
+later the write p99 rose to 96 and 99 ms, and the log had `writes slow down so that a learner catches up`.
+
+A learner whose backlog is at its limit acknowledges at 7/8 of its device's rate. If the device nearly keeps up, that is within the 80 to 110% which [the pacing](learners.md#catching-up-under-a-saturating-client) takes for a saturated link,
+and at 80,000 writes/s the members always have a write in flight. So the writes paused for 100 ms of each 300, for a replica that was evicted to spare them. The earlier trial with a p99 of 75 ms and a p99.9 of 101 ms fits that, although it has no log.
+The trial with 239 ms is not explained.
+
+The writes now do not pause for a learner that reports slow writeback while no member does. `learner_whose_own_disk_almost_keeps_up_pauses_no_write` has 106 writes in flight without that rule. A repetition of the trial logged no pacing, but
+its VM was too busy for a p99.
+
+| Rejected | Why |
+|---|---|
+| No pacing while the members answer quickly | So they do for a client at depth 64 that saturates the CPU. |
+| A learner with slow writeback may not join | A disk that is always a little slow would leave the volume with two copies until the grace period ends. |
+| Under a backlog, write to the space that is allocated ahead, in long runs | It would cut the requests for 2 s of load, and then need as many punches. No VM of these trials had a slow period in which to time it. |
+
+### Two slow members, and two members
+
+Commit 824dbe03 on RAM disks of a quiet VM, on 4 GiB with up to 1,024 requests in flight, one trial of 6 or 8 s each. No member was evicted.
+
+| Members | Writes/s | Fault | Write p99, ms | In each second | Flush p99, ms | Controller's peak, MiB |
+|---|---|---|---|---|---|---|
+| 3 | 80,000 | The syncs of two stall for 50 ms each second | **1.30** | 1.1 to 1.5 | 43 | 65 |
+| 3 | 80,000 | Two have 12 ms of latency for 5 s | 686 | 2.3, 2.0, 1.9, 219, 717, 274 | 3,548 | 736 |
+| 2 | 256,000 | The syncs of one stall for 50 ms each second | 7.5 | 11, 8.0, 3.4, 1.6 | 44 | 101 |
+| 2 | 256,000 | The same for 500 ms | 3.3 | 4.0, 2.7, 1.8, 2.9 | 497 | 581 |
+
+Two slow members are hidden for 3 s, until their backlog is 2 s old. The rows with two members ran 3 to 20 s after their load began. The ten times longer stall has the lower p99, so the stall is not what delays those writes. It is
+probably [the growth of the rings](large-volumes.md#the-ring-paused-other-threads), which then did not yield.
+
+## Where the time goes
+
+The first trial with one shard above.
+
+| | Measured | Limit |
+|---|---|---|
+| Write p50; p99 | 0.84; 1.51 ms | Those on RAM disks: 0.73; 1.30 ms with two stalling members on another VM |
+| Flush p50; p99 | 1.8; 45 ms | Two device waits, 0.25 ms; the injected stall |
+| The p99 of the stages of a sync on ext4, without that stall | 1.0 to 1.2 ms for a device request, 2.3 to 2.6 ms in the replica, 2.6 to 3.1 ms at the controller | |
+| Computing | 4.4 cores | 1.45 |
+| On the device | 24,000 writes/s, 345 MiB/s and 1,007 flushes/s, with a queue of 5 | 313 MiB/s; the probe needs 17,000 writes/s |
+| Why the last writes were last | Not the disk. Four seconds had a p99 of 2.7 to 8.3 ms, with the same device counts as the others. | |
+
+## What stands in the way
+
+- **Of the flush target in a real slow period.** Such a device completes 9,000 to 12,000 requests and 240 to 300 MiB a second, where the store needs 24,000 and 345, so flushes wait for a growing backlog and the member is evicted after 1 s. On the one
+  VM where both ran, the probe met no such period and the store did. Why is not known, and the current code has not met one.
+- **Of fewer requests.** A run has 3.6 blocks where the probe's has 5. On 4 GiB, the space that is allocated ahead and the slots that the memtable and the deltas hold back take about half of the borrowed space.
+- A saturating writer builds a backlog of 2 s before it is slowed down. Its volume's flushes wait for that, and evict a member whose disk is slower than the others.
+- A batch without allocated slots waits for the whole backlog. Steady trials had none, but a store that has just opened knows of no allocated space, and a young one allocates little ahead.
 - A volume covers a stall only for a quarter of its data, and only for a sixteenth of the disk's free space.
 - A device that completes under about 4 MiB/s needs over 5 s for one sync behind the window, and counts as dead beside faster members.
-- On tmpfs, writeback is still one `pwritev` for each run. [Subtasks](channels.md) move it off the store's task under load.
