@@ -182,7 +182,7 @@ A check used to have one scan in flight, because only its reply showed where the
 - **Learners** must not be waited for. `throttle_writes` looks at `Role::Target`, so give a learner another role, or it will cost a saturating client up to a third of its rate.
 - **The slow-member detector** can use the pings of a copy, which come every 2 ms. It should allow a source the budget's target delay.
 - What the tenant waits for on loopback has since been found: see [copy-tail.md](copy-tail.md).
-- On 60 VMs that were short of cores, the checks before erasures read about 5 KiB at a time. Many jobs probably share a disk's window at its floor there. Letting them take turns with larger scans was not tried.
+- On 60 VMs that were short of cores, the checks before erasures read about 5 KiB at a time. Many jobs probably share a disk's window at its floor there. They now [take turns with larger scans](direct-copies.md#larger-scans-with-pauses).
 - A controller's own link has no window. Its queue shows in every ping, so copies yield to it, but their floor follows only the tenants on the replica's node.
 - The windows' bytes, at most 8 MiB for each link and as much again that waits for the target, are not charged to the node's memory budget.
 - A store's checkpoints and merges keep their own `MaintenanceBudget`.

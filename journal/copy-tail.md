@@ -58,3 +58,5 @@ the first, and 6.3 and 7.0 ms with the second. With two shards it went from 15.5
 
 A volume now has [one shard](one-shard.md) by default, which halves the rate: 800 to 960 MiB/s at a p99 of 1.5 to 1.9 ms at real-time priority, and 1,115 MiB/s with four times the target delay. At 800 MiB/s the shard's task is 77% busy, the
 target's 64% and each source's 53%, and their profiles are flat. Twice that rate needs the blocks to bypass those three tasks, for example if the target fetched them from the sources and the controller sent only their checksums.
+
+**Superseded:** [direct copies](direct-copies.md) do that.

@@ -54,7 +54,7 @@ A server's time is that of its largest volume, so 8 minutes need 1,040 MB/s for 
 **So the targets of 8 and 30 minutes hold only with idle links and at the best of those rates.**
 
 A rack's time is set by the links. Through controllers, the mean link needs 15 minutes, and half of the volumes are done by then. The last are probably those of the controllers with the most degraded volumes, whose links no placement relieves; that was not traced.
-The next step would be copies that go from the sources directly to the target.
+Copies now go [from the sources directly to the target](direct-copies.md), and [repair-targets.md](repair-targets.md#the-real-fleet-modelled) has that model.
 
 Each part by itself, at 1,100 and 3,000 MB/s. The switches are in `experiments/repair-budget-switches.patch`.
 

@@ -184,3 +184,63 @@ impl JobBudget {
         resources.any(|resource| matches!(resource, Resource::Link(_)))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use pipevol_protocol::{DiskId, ShardIndex, ShardKey, StoreReply, StoreRequest, VolumeId};
+
+    use super::*;
+    use crate::shard::peer::Peer;
+    use crate::shard::replica_set::QueryOwner;
+
+    const LINK: LinkId = LinkId(1);
+
+    /// Returns a replica, and `job_count` jobs that share the initial windows of its link and its disk.
+    fn start_jobs(now: Instant, job_count: usize) -> (ReplicaSet, Vec<JobBudget>) {
+        let mut replicas = ReplicaSet::new(ShardKey { volume: VolumeId(1), shard: ShardIndex(0) });
+        let address = ([127, 0, 0, 1], 1).into();
+        replicas.peers.push(Peer::new(DiskId(1), String::new(), address, Default::default(), now));
+        replicas.dial_peer(now, 0, false, false);
+        let budget = CopyBudget::default();
+        let mut jobs = Vec::from_iter((0..job_count).map(|_| JobBudget::new(&budget)));
+        jobs.iter_mut()
+            .for_each(|job| _ = job.request_share(now, &replicas, LINK, DataPath::DiskAndLink));
+        (replicas, jobs)
+    }
+
+    fn send_query(now: Instant, replicas: &mut ReplicaSet) -> QueryKey {
+        replicas.send_query(now, LINK, QueryOwner::Probe, |tag| StoreRequest::SyncAll { tag })
+    }
+
+    #[test]
+    fn job_with_a_small_share_pauses_between_scans_of_the_minimum_size() {
+        // The disk's window has 256 blocks.
+        for (job_count, expected_count, pause_ms) in
+            [(1, 64, 0), (8, 32, 0), (32, 32, 3), (256, 32, 7)]
+        {
+            let start = Instant::now();
+            let (mut replicas, mut jobs) = start_jobs(start, job_count);
+            let job = &mut jobs[0];
+            let shares = [job.request_share(start, &replicas, LINK, DataPath::Disk)];
+            assert_eq!(job.size_scan(start, &shares, PIPELINE_DEPTH), Some(expected_count));
+            let query = send_query(start, &mut replicas);
+            job.charge_query(start, &replicas, query, (LINK, DataPath::Disk), expected_count);
+            replicas.queries[query].reply = Some(Box::new(StoreReply::Done));
+            let mut times = (1..).map(|ms| start + Duration::from_millis(ms)).peekable();
+            job.settle_charges(*times.peek().unwrap(), &replicas);
+            let is_permitted = |now| job.size_scan(now, &shares, PIPELINE_DEPTH).is_some();
+            assert_eq!(times.position(is_permitted), Some(pause_ms), "{job_count} jobs");
+        }
+    }
+
+    #[test]
+    fn job_has_two_fetches_in_flight_although_one_fills_its_share() {
+        let now = Instant::now();
+        let (mut replicas, mut jobs) = start_jobs(now, 1);
+        for is_permitted in [true, true, false] {
+            assert_eq!(jobs[0].permits_fetch(now, &replicas, LINK), is_permitted);
+            let query = send_query(now, &mut replicas);
+            jobs[0].charge_query(now, &replicas, query, (LINK, DataPath::Link), 64);
+        }
+    }
+}
