@@ -39,11 +39,11 @@ A path is first probed by a fetch without keys, while the controller already rel
 I first blamed the slow growth, and then the size of the transfers, and neither changed anything by itself. A trace showed a queue of 1.2 to 2.1 ms on a link that was 55% busy. Each growth of the window left as one burst,
 and the pings took that burst for a full link. Fetches are therefore spread over their shortest latency. That latency is below the mean, so pacing never lowers the rate that the window permits.
 
-On hosts with jitter, a window stays at its floor of one transfer for each job. A job may therefore always have two fetches in flight. That follows from the round trips, and was not timed by itself.
+On hosts with jitter, a window stays at its floor of one transfer for each job. A job may therefore always have two fetches in flight. That follows from the round trips, and was not timed on such hosts.
 
 ## Results
 
-`scripts/time-rebuilds light` copies 2 GiB on tmpfs beside 2,000 writes/s. These runs alternated on an idle 32-core VM, whose host withheld at most 0.35 s of CPU time in each. They include the concurrent allocation of tmpfs pages (commit 85650b02).
+`scripts/time-rebuilds light` copies 2 GiB on tmpfs beside 2,000 writes/s, here for 3 s instead of 7. These runs alternated on an idle 32-core VM, whose host withheld at most 0.35 s of CPU time in each. They include the concurrent allocation of tmpfs pages (commit 85650b02).
 `experiments/direct-copy-switches.patch` has the switches and the command. The VM's first two runs were the first to touch its memory.
 
 | Variant | MiB/s | Tenant's p50, ms | Its p99, ms |
@@ -66,6 +66,14 @@ Before each rebuild the tenant had a p50 of 0.3 to 0.4 ms, and mostly a p99 of 0
   would then end the rebuild for its lag. The ring absorbs such a stall.
 - **The p99 is not a queue of copies.** It stays at 4 ms, one tick of the kernel, at any rate. Only the variant without `fallocate` on the disk's workers lowered it.
 
+That pointed to the workers: an event loop that wakes on the core of one waits until its next tick. They now yield, which was timed by itself on another idle VM, in turn. An eighth run did not finish within the series' time limit.
+
+| The workers yield | MiB/s | Tenant's p50, ms | Its p99, ms |
+|---|---|---|---|
+| Never | 1,835, 1,990, 1,608 | 0.62, 0.67, 0.66 | 4.06, 4.13, 4.16 |
+| After each 256 KiB of `fallocate` | 1,902, 1,629 | 0.64, 0.63 | 1.61, 2.32 |
+| **Also after each queued write** | **1,990, 1,817** | 0.61, 0.66 | **1.66, 2.03** |
+
 The shaped links ran eight cases at once, twice, while the host withheld 35 and 17 s of CPU time. Cells give MiB/s, and then the tenant's p50 and p99 in ms.
 
 | Case | Limit, MiB/s | Relay | Direct |
@@ -75,7 +83,7 @@ The shaped links ran eight cases at once, twice, while the host withheld 35 and 
 | Four rebuilds beside a neighbor | 117 | 110, 113; 3.4, 2.3; 12.2, 7.5 | 106, 110; 2.3, 1.8; 10.5, 5.1 |
 | Round trip of about 2.5 ms | 148 | 82, 104; 4.6, 4.2; 14.5, 10.7 | **50, 73**; 4.1, 3.6; 13.3, 8.8 |
 
-**The distant link lost a third of its rate.** On a noisy host its window follows the noise, and the same window gives a fetch half the rate. That run predates the two fetches in flight. On a busy VM, once, the relay had 75 MiB/s and a fetch 56 to 70.
+**The distant link lost a third of its rate.** On a noisy host its window follows the noise, and the same window gives a fetch half the rate. That run predates the two fetches in flight, which do not help there: on a busy VM, the relay had 71 and 71 MiB/s, and fetches 57 and 63 with that rule, and 61 and 57 without it.
 
 The script used to shape each replica's port. A fetch arrives from the source's port, so it would have bypassed the limit of the target's link. New connections now get their own range of local ports, by which the script finds them.
 
@@ -103,3 +111,14 @@ Two later seeds sent `OpenReader` to a node of release 0.5.0, which had taken ov
 but lets every job queue 256 KiB ahead of a tenant's read.
 
 A scan now has at least 32 blocks. A job with a smaller share then pauses for the scan's latency times its excess, so it keeps its mean bytes in flight, with an eighth of the messages or fewer.
+
+`scripts/time-clones drain --size 128M --clones 100` ran once with each variant, side by side, at a load average near 100. That shows a saving of CPU time, and is too little for the times.
+
+| Minimum scan | First 25 clones spread | The replicas' CPU for that | Drain | The replicas' CPU for that |
+|---|---|---|---|---|
+| None | 27 s | 48 s | 8 s | 20 s |
+| 32 blocks, with pauses | 27 s | 38 s | 4 s | 13 s |
+
+## What stands in the way
+
+[repair-targets.md](repair-targets.md#what-stands-in-the-way) has that for each target.
