@@ -1,7 +1,10 @@
 //! Links with several connections.
 
+use std::process::Stdio;
+
 use pipevol::cluster::{ClusterOptions, LocalCluster};
 use pipevol_protocol::VolumeState;
+use rustix::process::Signal;
 
 use crate::harness::*;
 
@@ -22,6 +25,25 @@ fn reset_of_one_channel_fails_no_request() {
     load.stop_without_errors();
     volume.assert_converged();
     REPLICAS.iter().for_each(|node| cluster.wait_for_connection_count(node, 4));
+}
+
+#[test]
+#[ignore = "needs eight idle cores, without which no task is busy enough to get channels"]
+fn saturating_client_gets_channels_until_it_stops() {
+    let cluster = TestCluster::start_in_directory(
+        "/dev/shm".as_ref(),
+        "encrypts_loopback = true\noverrides.controller.event_loop_count = 8",
+    );
+    let volume = cluster.create_named_volume("db", "--size 1G --shards 1");
+    write_pattern(&volume.uri, 0..LOAD_BYTES, Pattern(1));
+    let flags = "--yes --no-prefill --size 8M --workload read --queue-depth 1024 --duration 1h";
+    let mut bench = cluster.build_command(&format!("bench {} {flags}", volume.uri));
+    let reader = ChildProcess::spawn(bench.stdout(Stdio::null()).stderr(Stdio::null()));
+    cluster.wait_for_connection_count("replica-1", 3);
+    send_signal(reader.0.id(), Signal::TERM);
+    REPLICAS.iter().for_each(|node| cluster.wait_for_connection_count(node, 1));
+    assert_pattern(&volume.uri, 0..LOAD_BYTES, Pattern(1));
+    assert_eq!(volume.get_info().eviction_count, 0);
 }
 
 #[test]
