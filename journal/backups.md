@@ -116,6 +116,81 @@ The tenant's p99 was 5.7 to 44 ms there even alone, so its target was not tested
 - **Twice the plain download is out of reach on loopback.** A restore writes three copies, and filling the volume with fio took 1.8 to 2.1 s.
 - Of a backup's CPU time for 2 GiB, signing takes 1.9 s, compression 1.5 s and encryption 0.5 s.
 
+## The first touch of memory, and the start of a job
+
+`scripts/time-backups transfers` alternates jobs with plain transfers. Its earlier waits for a command polled, which added up to 50 ms to each figure above. Before this section's changes, an idle 32-core VM gave these seconds:
+
+| Volume | Plain upload | Backup | Plain download | The same, written to three files | Restore |
+|---|---|---|---|---|---|
+| 256 MiB, random | 0.12, 0.15, 0.17 | 0.48, 0.75, 0.61 | 0.07 | 0.13, 0.14, 0.16 | 0.68, 0.97, 0.91 |
+| 2 GiB, 60% compressible | 0.42, 0.44 | 0.99, 1.03 | 0.26, 0.25 | 0.60, 0.61 | 1.86, 1.86 |
+
+I had expected the fixed costs in the attachment, the takeover and the polling. A job for 1 MiB takes only 42 to 56 ms with all of them. The time went elsewhere:
+
+1. **A job started slowly.** A new window assumed for 100 ms that its node had tenants. A restore's first writes also reached the replicas before the message that marks them as a job's, so each replica reported a tenant for 250 ms more.
+   The window stayed at 32 to 400 KiB for those 300 ms. The node now remembers its last tenant request, and a link gets that message when it opens.
+2. **tmpfs allocates a file's pages under one lock, and their first touch is slow in a VM.** fio wrote three times 2 GiB in 0.91 s with one file for each, 0.51 s with two and 0.32 s with four. On a VM that returns free pages to its host, one file took 1.6 s.
+   A store now allocates up to four segments at once.
+3. **Writes that met an allocation spun on that lock,** on up to 64 workers. In one profile that was 12 s of CPU time for 2 GiB. One worker for each store now takes them in order. It and the allocations yield their core after each step,
+   which took a tenant's p99 beside a rebuild from 4.06, 4.13 and 4.16 ms to 1.66 and 2.03.
+4. **Signing and compression took half of a backup's CPU time.** A write now has an unsigned payload and a signed CRC-64, which MinIO checks: it refused a wrong one. A sample of every 31st block decides whether a pack is compressed.
+   Otherwise it gets Zstandard's fastest level, so the format is unchanged.
+
+`experiments/backup-speed-switches.patch` has the switches and the drivers. On an idle 32-core VM, with 2 GiB of random data, a plain upload took 0.55 s and a plain download 0.25 s, once each. Cells list three alternating runs.
+
+| Variant | Backup, s | Its threads' CPU time, s | Restore, s |
+|---|---|---|---|
+| The product | 1.10, 1.28, 1.10 | 3.8, 3.6, 3.4 | 1.83, 1.68, 2.28 |
+| SHA-256, and every pack is compressed | 1.17, 1.17, 1.17 | 5.9, 5.8, 6.0 | |
+| One allocation at a time, and any number of workers | | | 1.97, 1.88, 2.02 |
+| An idle node's target delay is 8 ms instead of 2 | 1.07, 0.98, 0.98 | 3.7, 3.7, 3.9 | 1.50, 1.49, 1.43 |
+| That, with 256 MiB of lookahead from the start and a small staging ring | | | 1.48, 1.46, 1.43 |
+
+So the fourth change saves CPU time and hardly any time. Alone, in single runs on a busy VM, the CRC took 4.4 s of CPU time to 2.8, and the sample 5.7 to 4.4. The second gains little on that host. On the VM with the slow first touch, at real-time priority,
+it took a restore from 2.57 s to 1.57 and 1.63. The first change was not timed alone.
+
+**Rejected.** The longer target delay would make the first requests of a tenant that has been idle wait for 8 ms. 24 or 32 packs in flight gave 0.82 and 0.91 s against 0.89 and 0.94, for half as much memory again. Without any allocation ahead, a restore took 2.1 s,
+because its one writer then touches every page.
+
+Other sizes ran on a busy 32-core VM at real-time priority, without link-time optimization:
+
+| Volume | Plain upload | Backup | Plain download | The same, written to three files | Restore |
+|---|---|---|---|---|---|
+| 256 MiB, random | 0.09 | 0.35 | 0.06 | 0.14 | 0.43 |
+| 2 GiB, 60% compressible | 0.41, 0.39 | 0.82, 0.83 | 0.30, 0.21 | 0.71, 0.70 | 1.51, 1.65 |
+| 8 GiB, random | 1.44 | 3.16 | 0.94 | 2.51 | 5.94 |
+
+16 GiB was not run. 100,000 scattered blocks in 4 TiB took 3.5 s, their increment 4.6 s and a restore 2.9 s, and the controller node peaked at 105 MiB.
+
+### Beside the main job
+
+The tenant makes 80,000 writes/s and 500 flushes/s on the volume that is backed up. Before these changes, an idle VM gave a p99 of 2.09 and 1.32 ms alone, 7.5 and 5.5 beside backups, and 49 and 14 beside a restore.
+
+The trial of the variants was disturbed: the tenant missed 2 ms even alone, and the host withheld 0.1 cores or more in the trials with an asterisk. Only the medians and the rates say anything. MinIO had the policy `SCHED_IDLE`, except in the rows of the product.
+
+| Job | Tenant's p50, ms | Its p99, ms | The job's MiB/s |
+|---|---|---|---|
+| None | 0.84, 0.80 | 13, 3.1 | |
+| Backup, as in the product | 2.53, 1.20 | 160\*, 36\* | 723, 1,148 |
+| The same with an idle MinIO | 2.32, 1.10 | 88\*, 18\* | 758, 1,084 |
+| That, and the job's threads have `SCHED_IDLE` | 1.79, 2.43 | 121\*, 133\* | 694, 1,045 |
+| A fixed window of 128 KiB for each member | 0.78, 0.69 | 72\*, 54 | 386, 566 |
+| Of 64 KiB, with `SCHED_IDLE` | 0.62, 0.59 | 8.1, 42 | 358, 306 |
+| Of 32 KiB | 0.58, 0.53 | 20, 7.2 | 217, 238 |
+| Restore, before the workers' yields | 1.07, 0.96 | 64, 12 | 185, 209 |
+| With the yields | 0.92, 0.89 | 146, 8.7 | 378, 347 |
+| Also `SCHED_IDLE` and a small staging ring | 1.09, 0.93 | 11\*, 11 | 558, 526 |
+| The yields, that ring and a window of 128 KiB | 0.90, 0.87 | 6.5, 5.7 | 293, 174 |
+
+## What stands in the way
+
+- **A backup takes 2.0 to 2.3 times a plain upload from 2 GiB on, and 3.9 times at 256 MiB.** It reads through one shard, whose task was 60 to 70% busy, within a window that keeps a queue of 2 ms. A fixed window of 4 MiB for each member took 0.78 s against 0.89.
+  A small backup also pays 50 ms for its requests, and the upload of its last pack.
+- **A restore takes 5 to 9 times a plain download, and 2.1 to 3.1 times that download written to three files.** Twice the plain download is below this hardware's limit: merely writing it to three files takes 2.0 to 3.4 times as long.
+  What remains is the window, which costs a sixth, and one thread on each replica that copies every block to one file. Each of the three link tasks and the shard's task also spends 0.6 to 0.7 s on 2 GiB.
+- **No variant held the tenant's p99 under 2 ms,** and it is near that without any job. A backup at 1,100 MiB/s raises the median by half, because its reads pass the tenant's own shard and stores. At 550 MiB/s it leaves the median alone, but is then a further factor of two too slow.
+  On one machine both targets need reads that bypass the shard's task, as [a rebuild's](direct-copies.md) do. The job's threads also run for milliseconds without a yield, which is what the disk's workers had done to a tenant. That was not confirmed.
+
 ## A thousand backups
 
 `scripts/time-backups many-backups` makes 1,000 increments of 64 blocks of one volume. In one run of a debug build on a busy machine, the second and the last backup each took 0.12 s. Listing all took 1.3 s, deleting one from the middle

@@ -65,7 +65,10 @@ and at most 560 KiB for a replica. Random reads of every clone then matched.
 A second attempt at full size, with the limit on seeds and at a load average of 100, was stopped after 7.5 minutes. Its first 50 clones were still being rebalanced.
 
 A Linux guest booted under QEMU from two clones of an imported, compressed qcow2 file, through SeaBIOS and SYSLINUX. Each verified a file of 20 MiB on its ext4 root,
-and kept its own count of boots. That passed again on 57c6e66a with the [balancer's fix](bugs/truncated-task-loads.md), over NBD, with clones twice as large as the image.
+and kept its own count of boots. That passed again on 57c6e66a with the [balancer's fix](bugs/truncated-task-loads.md), over NBD, with clones twice as large as the image. `experiments/boot_image_clones.py` now repeats such a boot, with raw data in place of ext4, and passed on 2fed9ee5.
+
+On 2fed9ee5, `scripts/time-clones reads reads reads` ran on a 32-core VM without other work. The first 50 clones spread in 43 s. The other 150 took a median of 49 ms and at most 70 ms each, and every disk then had 49 to 51 replicas and at most 2,096 MiB.
+A replica added at most 400 KiB. [The reads](bugs/truncated-task-loads.md#at-full-size) were as fast as those of one volume.
 
 ## What remains
 

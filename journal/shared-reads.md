@@ -52,7 +52,7 @@ In the third, a creation took 47 ms, and at most 63, once the base had spread.
 
 - **Reads of all clones at once were slow in these runs.** The third gave 805 MiB/s for 200 clones and 4,142 for one volume, and the second 1,308 and 2,109. An [earlier commit](golden-images.md#measurements) had 5,284
   and 4,665. The [cause](bugs/truncated-task-loads.md) was in the balancer of the event loops, and is fixed.
-- **A drain can nearly stop on an overloaded machine.** `nice scripts/time-clones drain --size 256M`, at load averages of 50 to 300, exceeded its 600 s once without and once with the shared reads. With 16 checks on a disk
+- **A drain could nearly stop on an overloaded machine.** Its [causes](bugs/drain-restarts-slow-moves.md) have since been found, and these are the earlier notes. `nice scripts/time-clones drain --size 256M`, at load averages of 50 to 300, exceeded its 600 s once without and once with the shared reads. With 16 checks on a disk
   it took 133 s, in one run. There a batch of moves first took 1 s, and then 13 s or more, after which the manager replaced its targets. That script sets a grace period of 2 s. The cause is not confirmed.
 
   A later run of that command had the balancer's fix, at a load average of 110 to 160. Its first 50 clones had not spread after 2.5 minutes, so the balancer was not the cause. Five busy replica nodes each made 7,800 to 10,400 reads a second,

@@ -31,7 +31,20 @@ The new executable is 57c6e66a with the fix. A loop counts as busy if it was on 
 
 - **One volume seemed slower after the fix,** in four of these five pairs and in one of an aborted series (1,670 against 2,878). Eight further pairs of it alone, beside the idle clones and in changing order, gave 561 to 1,391 MiB/s before (mean 1,057)
   and 679 to 2,159 after (mean 1,199). Those had 25 readers and a load average of 130 to 165, so they could hide a small loss.
-- **The aborted series** ended when the old executable closed the connection of one of 50 readers. Its log was not kept.
+- **The aborted series** ended when the old executable closed the connection of one of 50 readers. Its log was not kept. That happened again at the end of a later trial, where each reader connects once more to read back
+  its writes. An export has at most 64 connections, and the closed ones count for a moment, so that is the probable cause. `pipevol bench` no longer reconnects if it has written nothing.
 - **The rows `15x2000`, `80k` and `tenants`** of `experiments/measure_event_loops.py` could not be judged. At those load averages, the medians of either version ranged from 4 ms to nearly 1 s.
   By calculation, a loop with ten tasks now counts at most about two points more load than before.
 - **A turn still counts for at most 2 ms,** on purpose. That is probably why loops that wait long for a core leave some others idle in the table.
+
+## At full size
+
+`scripts/time-clones reads reads reads` ran on commit 2fed9ee5, with 200 clones of 2 GiB on 12 disks, on a 32-core VM without other work. Each trial reads for 8 s from one volume, and then from all. The readers and the nodes saturate the VM.
+
+| Trial | One volume, MiB/s | 200 clones, MiB/s | Ratio | CPU time that the host withheld, s |
+|---|---|---|---|---|
+| 1 | 4,497 | 4,449 | 0.99 | 26 |
+| 2 | 2,348 | 2,502 | 1.07 | 42 |
+| 3 | 2,301 | 2,965 | 1.29 | 39 |
+
+The host withheld 5 to 8% of the time, so these show that the two are about equal, and not which is faster.
