@@ -51,11 +51,13 @@ def run_guest(directory: Path, uri: str, calls: list[str]) -> list[str]:
     arguments = [QEMU, "-nodefaults", "-no-reboot", "-display", "none", "-accel", "tcg"]
     arguments += ["-m", "256M", "-serial", f"pipe:{directory}/console"]
     arguments += ["-drive", f"file={uri},format=raw,if=virtio"]
-    with open(directory / "console.in", "r+b", buffering=0) as console_input:
-        with BackgroundCommand(arguments) as qemu:
-            guest = Guest(qemu, console_input, directory / "console.out")
-            guest.wait_for_boot()
-            return [guest.run_step(call) for call in calls]
+    with (
+        open(directory / "console.in", "r+b", buffering=0) as console_input,
+        BackgroundCommand(arguments) as qemu,
+    ):
+        guest = Guest(qemu, console_input, directory / "console.out")
+        guest.wait_for_boot()
+        return [guest.run_step(call) for call in calls]
 
 
 def main() -> None:

@@ -166,7 +166,7 @@ Other sizes ran on a busy 32-core VM at real-time priority, without link-time op
 
 The tenant makes 80,000 writes/s and 500 flushes/s on the volume that is backed up. Before these changes, an idle VM gave a p99 of 2.09 and 1.32 ms alone, 7.5 and 5.5 beside backups, and 49 and 14 beside a restore.
 
-The trial of the variants was disturbed: the tenant missed 2 ms even alone, and the host withheld 0.1 cores or more in the trials with an asterisk. Only the medians and the rates say anything. MinIO had the policy `SCHED_IDLE`, except in the rows of the product.
+The trial of the variants was disturbed: the tenant missed 2 ms even alone, and the host withheld 0.1 cores or more in the trials with an asterisk. Only the medians and the rates say anything. MinIO had the policy `SCHED_IDLE`, except in the first row of each job.
 
 | Job | Tenant's p50, ms | Its p99, ms | The job's MiB/s |
 |---|---|---|---|
@@ -186,7 +186,7 @@ The trial of the variants was disturbed: the tenant missed 2 ms even alone, and 
 
 - **A backup takes 2.0 to 2.3 times a plain upload from 2 GiB on, and 3.9 times at 256 MiB.** It reads through one shard, whose task was 60 to 70% busy, within a window that keeps a queue of 2 ms. A fixed window of 4 MiB for each member took 0.78 s against 0.89.
   A small backup also pays 50 ms for its requests, and the upload of its last pack.
-- **A restore takes 5 to 9 times a plain download, and 2.1 to 3.1 times that download written to three files.** Twice the plain download is below this hardware's limit: merely writing it to three files takes 2.0 to 3.4 times as long.
+- **A restore takes 5 to 9 times a plain download, and 2.1 to 3.1 times that download written to three files.** Twice the plain download leaves no time for replication: merely writing that download to three files with `tee` takes 1.9 to 3.3 times as long.
   What remains is the window, which costs a sixth, and one thread on each replica that copies every block to one file. Each of the three link tasks and the shard's task also spends 0.6 to 0.7 s on 2 GiB.
 - **No variant held the tenant's p99 under 2 ms,** and it is near that without any job. A backup at 1,100 MiB/s raises the median by half, because its reads pass the tenant's own shard and stores. At 550 MiB/s it leaves the median alone, but is then a further factor of two too slow.
   On one machine both targets need reads that bypass the shard's task, as [a rebuild's](direct-copies.md) do. The job's threads also run for milliseconds without a yield, which is what the disk's workers had done to a tenant. That was not confirmed.

@@ -26,10 +26,10 @@ The runs of a row ran at the same time, each on a core of its own, on a busy 32-
 | `--nice` | Before | After |
 |---|---|---|
 | -10 | 60 s, 14; **4 of 10 replicas remained after 300 s**, 48 | 81 s, 11; 40 s, 10 |
-| -7 | **9 of 9 remained after 380 s** in both runs; 58, 59 | 344 s, 49; 4 of 11 remained after 384 s, 44 |
+| -7 | **9 of 9 remained after 400 s** in both runs, 59 | 344 s, 49; 4 of 11 remained from 240 s to the end at 400 s, 45 |
 
 The doubling alone did not suffice. With it and without the larger scans, no replica had left after 120 s in one run of the first version, although the placements fell from 27 to 17. The larger scans were not timed alone.
 
 ## What remains
 
-Where a thread gets a twentieth of a core, a drain progresses, but still makes four or five placements for each replica. The default grace period of 60 s was not tried. The manager could learn from one volume's stall that the others' targets are not at fault.
+Where a thread gets a twentieth of a core, a drain progresses, but can still pause for minutes, and makes four or five placements for each replica. The default grace period of 60 s was not tried. The manager could learn from one volume's stall that the others' targets are not at fault.
