@@ -103,7 +103,8 @@ This is a profile of one direct copy at 984 MiB/s on a busy 32-core VM, with sub
 
 The simulator runs both ends of the copy link. Its resets and stalls of connections include copy links, and in two seeds of five it delays, damages or loses replies. Of 11,489 fresh seeds, 6,795 stored fetched blocks and 873 fell back to the relay after a failed fetch. None had a violation.
 
-Two later seeds sent `OpenReader` to a node of release 0.5.0, which had taken over the source's address. A real handshake checks the node's name before any frame, and the simulator now does too.
+Two later seeds sent `OpenReader` to a node of release 0.5.0, which had taken over the source's address. A real handshake checks the node's name before any frame, and the simulator now does too. A third seed, without any fetch, failed with a lost block after a metadata recovery. That was before the fix for such a loss.
+14,238 further seeds on commit 380e5f36 had no violation.
 
 ## Larger scans with pauses
 

@@ -58,8 +58,9 @@ Through the controllers, the last row's rack took 55.9 minutes.
 ## What stands in the way
 
 - **The rate on tmpfs** is now that of the target's disk. One thread writes a new file there at 1,900 to 2,050 MiB/s, because the kernel allocates its pages under one lock.
-- **The tenant's p99** was one tick of the kernel, 4.1 ms, while the target's disk workers allocated pages without yielding. It is now at the target, and 0.6 to 0.8 ms without a rebuild. Three times the copies' target delay raised the p50 from 0.67 to 1.0 ms, so part of the rest
+- **The tenant's p99** was one tick of the kernel, 4.1 ms, while the target's disk workers allocated pages without yielding. It is now at the target, and mostly 0.6 to 0.8 ms without a rebuild. Three times the copies' target delay raised the p50 from 0.67 to 1.0 ms, so part of the rest
   is the queue that the budget permits. A smaller one would give up the rate, which has no margin. The rest was not traced.
 - **A rack's time** is set by the links, and halves when their capacity doubles. The last tenth takes a third of it.
-- **The model's rates come from tmpfs and loopback.** No rebuild was timed on a real disk or on an aged volume with direct copies. The relay had [200 to 430 MiB/s](copy-budget.md#results) on one virtual disk that all nodes shared, and at such a rate a server takes 19 minutes or more.
+- **The model's rates come from tmpfs and loopback.** Direct copies were not timed on an idle VM with a real disk or an aged volume. Single runs of 512 MiB, while the load average rose from 35 to 139, decide nothing: 238 MiB/s relayed and 95 direct on ext4,
+  and 123 and 120 on an aged volume on tmpfs. Time those two cases next. On an idle VM the relay had [200 to 430 MiB/s](copy-budget.md#results) on one virtual disk that all nodes shared, and at such a rate a server takes 18 minutes or more.
 - **A link with a round trip of 2.5 ms** is [slower than with the relay](direct-copies.md#results) on a noisy host, and below half of its 148 MiB/s.
