@@ -1,5 +1,7 @@
 # Channels in the daemons, and the default shard count
 
+> **Superseded.** [One shard is now the default](slow-writes.md#one-shard-by-default).
+
 ## Problem
 
 [Channels](channels.md) should let one shard do the work of two, at the cost of one. The targets are 256,000 writes/s at a p99 under 2 ms, 2.9 cores
