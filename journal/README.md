@@ -75,6 +75,7 @@ The [bug reports](bugs/README.md) have their own index.
 | [The memory of a learner's backlog](learner-backlog.md) | Freeing the backlog of a learner stalled its shard for 90 ms or more, so the backlog now goes to pages that another thread prepares. |
 | [A controller that would drop to one copy](suspect-controller.md) | A controller that alone cannot reach its members waits for half of the I/O timeout before it drops to one copy. |
 | [What a tenant waits for beside a rebuild](copy-tail.md) | Beside a rebuild, the p99 comes from the kernel's run queues. Real-time priority met both targets with the same executable. |
+| [Slow members and repair against their targets](repair-targets.md) | Every target for a slow or dead machine, with its measurement and what stands in the way of those that are missed. |
 | [Copies on hosts that wait for cores](copies-under-jitter.md) | The jitter of hosts that wait for cores slowed the copies, so their size now follows it. |
 | [Shared reads of a base](shared-reads.md) | The checks of clones share a read of their base only if it began after them. |
 | [A forwarded write that is sent again](repeated-writes.md) | How a write that a migration sends again is kept from taking effect twice. |

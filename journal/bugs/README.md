@@ -13,6 +13,7 @@ All or part of each is a [known issue](../../docs/known-issues.md).
 - [After a power loss, a damaged member can serve in place of intact ones](damaged-newest-member-serves-alone.md)
 - [A damaged, unacknowledged write makes its block unreadable after a recovery](damaged-write-after-recovery.md)
 - [A rebuilt replica joined although its check found other contents](diverged-target-joins.md)
+- [A drain of many clones nearly stopped on an overloaded host](drain-restarts-slow-moves.md)
 - [Read errors on an index page became a permanent loss](index-read-error-becomes-loss.md)
 - [On full disks, the log's reserve ran out and every read failed](log-reserve-runs-out.md)
 - [One held trim slows every write that the fence checks](long-trim-slows-held-writes.md)
@@ -28,7 +29,7 @@ All or part of each is a [known issue](../../docs/known-issues.md).
 - [Equally slow disks evicted members in a takeover, and no rebuild finished](slow-disks-in-takeover.md)
 - [Sustained writes miss the latency target, and have evicted working replicas](sustained-load.md)
 - [On exhausted disks, reads waited behind a write, and a trim evicts members](trim-evicts-full-members.md)
-- [A saturated event loop with hundreds of tasks shed none](truncated-task-loads.md)
+- [A recovery forgets a volume that has never served (open)](unserved-volume-is-forgotten.md)
 
 ## Undetectable in part
 
@@ -239,6 +240,7 @@ A report also gives any smaller limits that its fix has left.
 - [On a TLS export, a disconnect request discarded the earlier replies](tls-disconnect-discards-replies.md)
 - [Repeated trims kept a rebuild from finishing](trims-stop-rebuild.md)
 - [A truncated log kept a store from opening on a full disk](truncated-log-on-full-disk.md)
+- [A saturated event loop with hundreds of tasks shed none](truncated-task-loads.md)
 - [An unaligned trim failed on a full disk](unaligned-trim-on-full-disk.md)
 - [Detach and resize succeeded while a silent controller kept serving](unapplied-change.md)
 - [A damaged flush passed for a torn tail](unmarked-flush.md)
