@@ -195,6 +195,7 @@ The trial of the variants was disturbed: the tenant missed 2 ms even alone, and 
 
 `scripts/time-backups many-backups` makes 1,000 increments of 64 blocks of one volume. In one run of a debug build on a busy machine, the second and the last backup each took 0.12 s. Listing all took 1.3 s, deleting one from the middle
 2.3 s, and restoring the last 0.17 s. The manager's memory peaked at 77 MiB, and the controller's at 60 MiB.
+A release build of 2fed9ee5 took 0.07 and 0.06 s for those backups, 0.47 s for the listing and 0.82 s for the deletion. The peaks were 51 and 32 MiB.
 
 ## Not done
 

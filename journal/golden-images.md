@@ -70,6 +70,8 @@ and kept its own count of boots. That passed again on 57c6e66a with the [balance
 On 2fed9ee5, `scripts/time-clones reads reads reads` ran on a 32-core VM without other work. The first 50 clones spread in 43 s. The other 150 took a median of 49 ms and at most 70 ms each, and every disk then had 49 to 51 replicas and at most 2,096 MiB.
 A replica added at most 400 KiB. [The reads](bugs/truncated-task-loads.md#at-full-size) were as fast as those of one volume.
 
+With `--size 256M` at a load average of 130 to 160, the first 50 clones took 406 s to spread, and a later creation a median of 247 ms. A loss was repaired in 127 s, and left 53 to 55 replicas and at most 298 MiB on each disk. The run timed out before its drain had settled.
+
 ## What remains
 
 - A base never leaves a disk while its image or a clone exists.
