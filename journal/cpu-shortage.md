@@ -40,7 +40,33 @@ Each host had sampled `/proc/stat` every second. The table has the share of all 
 The threshold is a fifth of the time that the machine demanded, which is about 15% of all time on those VMs. A share of all time would miss four starved cores on a large VM.
 Late timers cover the oversubscription of a machine without a hypervisor. Each delay counts as at most 4 ms, so that one pause of the process is no shortage.
 
-A report has two lifetimes. Late pings are excused only during the shortage, so that a real delay on a noisy host is still found. A silence is tolerated for 30 s, because a pause always precedes its own report.
+A report has two lifetimes. Late pings are excused only during the shortage, so that a real delay on a noisy host is found once that ends. A silence is tolerated for 30 s, because a pause always precedes its own report.
 A controller also pings such a member at the usual interval. It had pinged each late member every 20 ms, which on a server with 45 replicas is three times as many messages as its tenants' writes.
 
 The price is latency: these volumes' requests wait for the starved member, as they did in release 0.5.0. Unlike then, the manager marks a node whose shortage lasts, and moves its replicas after the grace period.
+
+## On 60 VMs
+
+Beside release 0.5.0 on [the same VMs](fleet-third-run.md#without-a-fault), that first version still had 1,267 volume-seconds below three copies, against 257. I had expected the old limit of 400 ms to cost the same in both.
+
+| Probable limit | Evictions | Volume-seconds | Why release 0.5.0 had fewer |
+|---|---|---|---|
+| A sync of 1 s, on hosts that lost half of their time | 97 | 670 | It waits 5 s for a sync. |
+| A stall of 400 ms, or nearly | 298 | 519 | Its timer runs only while another member's wait is under 100 ms. |
+| Shorter ones, probably before the report | 82 | 79 | |
+
+It also never evicted two of three members with 20 ms of added delay, whose hosts reported a shortage. And on a busy machine, an end-to-end test found a disk with 2 s of latency reported as a lack of CPU time. So these changed together:
+
+- During a shortage, a stall has a limit of 1 s, and a sync one of 4 s.
+- Late pings are excused only if the host is also under 20% idle. With more, its queues drain, so some ping is prompt.
+- The manager marks a shortage after 20 s instead of 5 s, and a slow device takes precedence in its diagnosis.
+
+The next window had 276 volume-seconds, against 908 for release 0.5.0.
+
+## What remains
+
+The higher limits apply during any shortage, and on those VMs a host that was 55% idle reported one, probably for its late timers. Its capped disk then delayed flushes by 4 s and more, where the target is 1.2 s.
+Nearly every burst of evictions in the table above was on a host that was under 13% idle, so the higher limits are probably needed only there. `experiments/saturated-host-limits.patch` makes that change, on the commit that adds it.
+It passes `cargo test -p pipevol-simulator --test simulation slow_members`. It has not run on the VMs, where the comparison with release 0.5.0 must be repeated.
+
+A real delay on a saturated host is still taken for the shortage. Its node is marked and emptied only if no more than 5% of the nodes are being emptied already.
