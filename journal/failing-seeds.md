@@ -32,6 +32,7 @@ commit; a later commit may give the seed another schedule. Models diagnosed them
 | 6e04b119 | 200,000 from 456263534600 | 8 | [Eight seeds](#the-seeds-of-6e04b119), of which three are false reports |
 | Two working copies before 2fed9ee5 | 14,000 from 48356520925, and 12,000 from 650351550267 | 0 | |
 | A working copy just before fb2a6bc1 | 10,000 from 239892535783 | 1 | A [forgotten volume that had never served](bugs/unserved-volume-is-forgotten.md) (239892540603) |
+| 06df2c18 | 200,000 from 273283050000 | 3 | [Three seeds](#the-seeds-of-06df2c18), of which one is a false report. None loses data or returns wrong data. |
 
 Two open bugs can still fail a seed: [what remains](bugs/damaged-write-after-recovery.md#what-remains) of that unreadable write, and the two members with damaged last writes.
 The replays of the six seeds of 643f3c7 and d259a13 show each cause, so none of those verdicts is only probable.
@@ -127,3 +128,11 @@ group's snapshot. A first fix read the id from the metadata instead, but under t
 | 456263665189 | An unexplained `EIO` | A [damaged write after repeated crashes and a recovery](bugs/damaged-write-after-recovery.md#after-repeated-crashes) | Fixed. The lost mark replaced a hole, not data. |
 | 456263694080 | An unexplained `EIO` | The same symptom with another cause: the two members with the write had lost power. | Fixed |
 | 456263676511 | A snapshot does not exist | The controller crashed as its last commit for a snapshot group was stored, and older metadata was restored 0.4 s later. The recovery listed no loss, and one volume's snapshot was then not found by its name. | [Fixed](bugs/group-snapshot-loses-name.md) |
+
+## The seeds of 06df2c18
+
+| Seed | Violation | Cause | Outcome |
+|---|---|---|---|
+| 273283098993 | A member has a lost mark in place of a written block | The mark was right when its rebuild wrote it, since both members had that block damaged. An evicted replica with an intact copy joined 22 ms later. The acknowledgement checker excuses a mark only while no member has the block, and so allows no time for the repair. | A false report. In a trial that skipped this block, all three members were repaired from that copy 3.5 s later, and the seed passed. The checker is unchanged. |
+| 273283132748 | A read gets `OutOfRange` | An unmarked copy of the metadata [undid a resize](bugs/unmarked-metadata-undoes-commands.md#a-resize) that no replica had stored. | Open |
+| 273283182612 | A migration's commit never returns | After an unmarked copy of the metadata, a recovery [brought back another migration](bugs/unmarked-metadata-undoes-commands.md#a-migrations-commit). | Open |

@@ -88,6 +88,8 @@ These are from [a review of the new mechanisms](test-changes-0.6.md#the-new-mech
 - The empty trim of an eviction counts as a write in `volume accept-loss`, and may keep a replica that has no other further write.
 - A restore counts progress in whole regions of 1 GiB. If one takes over two minutes, a single transient error in the first region fails the job.
 - The simulator's nodes of the previous release run the current store and controller, so only the upgrade tests show what 0.5.0 does with a new kind of request.
+- Once, after a detach and a deletion within 40 ms, the controller reopened the deleted stores for 5 s, and a `volume set` of another volume waited 4.7 s. No request failed. The stop's last sync probably
+  waits for its whole timeout when the stores are gone, while the node reports no applied assignments.
 
 ## Not tested
 
