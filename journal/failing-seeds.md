@@ -32,6 +32,7 @@ commit; a later commit may give the seed another schedule. Models diagnosed them
 | 6e04b119 | 200,000 from 456263534600 | 8 | [Eight seeds](#the-seeds-of-6e04b119), of which three are false reports |
 | Two working copies before 2fed9ee5 | 14,000 from 48356520925, and 12,000 from 650351550267 | 0 | |
 | A working copy just before fb2a6bc1 | 10,000 from 239892535783 | 1 | A [forgotten volume that had never served](bugs/unserved-volume-is-forgotten.md) (239892540603) |
+| a655fe05, 33e03b56, b15557e3 and 8c51fed5 | 5,000, 8,000, 4,000 and 18,427 | 0 | |
 | 06df2c18 | 200,000 from 273283050000 | 3 | [Three seeds](#the-seeds-of-06df2c18), of which one is a false report. None loses data or returns wrong data. |
 
 Two open bugs can still fail a seed: [what remains](bugs/damaged-write-after-recovery.md#what-remains) of that unreadable write, and the two members with damaged last writes.

@@ -454,3 +454,25 @@ A restore resumes only at a region of 1 GiB, so no earlier episode had ever resu
 |---|---|
 | A volume was deleted 40 ms after its detach, and its controller kept reopening the deleted stores for 5 s. The replicas deleted them again twice a second. A `volume set` of another volume on that node took 4.7 s meanwhile. | Open. It was seen once, in the episode above, and failed no request. Forty repetitions of those commands did not show it, nor did 40 on 0.5.0. The link between the two delays is not confirmed. |
 | A repair whose fetched blocks the target has released is answered as done, and has no effect. No seed reaches that. | No bug. With a third of all fetches released on purpose, 2,000 seeds had 10,797 such repairs and no violation. |
+
+### Runs
+
+All ran on a 32-core VM whose load average was mostly 60 to 200, with release builds. The ext4 was on a loop device in memory, so it had direct I/O and syncs, but no real device's latency.
+
+| Commit | Run | Result |
+|---|---|---|
+| f9d8bb59 | `--encrypt`, on tmpfs | 75 of 75 episodes passed, with 4.1 million requests. |
+| a655fe05, 33e03b56 | On ext4 | 51 of 51 and 76 of 76 passed, with 8.8 million requests. |
+| b15557e3 | The two episodes of rebuilds, and 9 minutes of the catalog | 9 of 9 and 144 of 145 passed. The other is the seed episode above. |
+| **06df2c18**, after the last change of the product | The whole catalog on ext4 | 224 of 225 passed, with 5,809,664 requests. In the other, a node of 0.5.0 found its port in use before the first request. Its seed passed when it was repeated. |
+| 06df2c18 | Its ten episodes with clusters of releases 0.1 to 0.5, stopped and crashed | All opened whole, and then ran the main job's load. That checks its answers, and not its rate. |
+| 06df2c18 | `--encrypt --duration 16m`, on tmpfs | 109 of 109 passed, with 3,218,472 requests. |
+| 06df2c18 | `scripts/test-disk-faults --rounds 8 --seed 7 power-loss` | Both loads passed, on ext4 and on xfs. |
+| 06df2c18 | 200,000 seeds | [Three fail.](failing-seeds.md#the-seeds-of-06df2c18) |
+
+The two runs of 06df2c18 searched 30,447 files of 143 episodes for plaintext and keys. The whole catalog had 124,637 repairs from direct copies, 6 fallbacks to the relay, 3,025 evictions, 62 handovers, 36 migrations and 12 revocations.
+
+### Not covered
+
+Since c5b1eeab a node logs no shortage of CPU time, so nothing shows that the last run reached the higher limits of such a member. Nodes did report shortages in the run of b15557e3.
+The check has no mapped device, no vhost-user-blk and no separate hosts. It does not search a process's memory or core dump for keys, and does not cover a backup target's own key.

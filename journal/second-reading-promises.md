@@ -80,7 +80,7 @@ The same model read each hunk that changes or removes a line of a test, a checke
 
 | Change | Verdict |
 |---|---|
-| 1b76eec7 replaces `saturating_client_gets_channels_until_it_stops` with a test of one link | Stricter on the order of writes, and **looser** on the cause: the new test orders the offloading itself, so no short test shows that saturation opens channels. The promise check now counts those. |
+| 1b76eec7 replaces `saturating_client_gets_channels_until_it_stops` with a test of one link | Stricter on the order of writes, and **looser** on the cause: the new test orders the offloading itself, so no short test shows that saturation opens channels. The promise check now counts those, and 9aec4a07 restores the old test as an ignored one. |
 | 6f2f234a lets a target fetch its blocks | No rule is looser, but **the staleness checker did not see fetches**, so "a stale replica is no source" covered only relayed copies. It now checks each fetch's source, and `fetch-from-rebuilding-replica` shows that it can fail. |
 | 18201879 counts a delayed assignment as part of its fault | **Looser**, and right. Delayed messages and disk requests already counted. It ends with the injected delay, and its test bounds that from both sides. |
 | 88c9a7bd deletes an expected failure whose seed had changed | Looser until 2fed9ee5, which fixes that bug with scripted tests. |
@@ -92,6 +92,11 @@ The same model read each hunk that changes or removes a line of a test, a checke
 | 93174e7e compresses one block in 4 instead of one in 32 in the test of the sample | Looser for sparse data, and the limit on the size falls from 99% to 90%. Both commits are of one new feature, and no guarantee depends on it. |
 | 8c0fce05 and 85650b02 change the tests of polling and of allocation | They follow their designs, and add cases. |
 | 6365681f changes the disk's speed in `learner_whose_own_disk_almost_keeps_up_pauses_no_write` after that test had failed | The limits are the same, but the **load is easier**: the learner now lags from the start. One whose lag grows slowly can still join again before its store reports slow writeback. That costs latency, and breaks no guarantee. |
+| 7737db86 raises the limits in the tests of a member that lacks CPU time: a pause from 0.5 to 1.1 s, a flush from 1.2 to 4.2 s, and its move from 20 to 35 s | **Looser**, because the product's limits rose. It trades latency for fewer evictions, and is a known issue. No guarantee depends on those limits. |
+| c5b1eeab excuses late pings only on a saturated host | Stricter. Its test gains a shortage that must not excuse them. |
+| 396c1130 changes the test of a reopened store's reserve after it had failed | Stricter on the reserve, which it now measures. **Looser** on growth: it bounds the first 16 MiB of writes by 1 MiB, where it bounded a whole overwrite by 2 MiB. That the later 2.2 MiB come from a checkpoint is its author's finding. |
+| fb2a6bc1 turns an expected failure into a test, and adds another for what remains | Stricter. |
+| 8972953e, a247518c, 61a78a84, d448fba0 and 09a63eb3 | They follow the polling rule, a reverted padding and a request size. No limit is looser. |
 | af6648f5 accepts both versions of a disk identity in its fuzz test | As strict. Version 1 is valid input. |
 | 62962e6d makes the fleet page's test wait for the injected delay | Stricter. |
 | 76fee99c repeats a reader of `time-clones` that has completed no request | As strict. Each clone must still be read, within a timeout. |

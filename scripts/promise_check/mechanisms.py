@@ -18,7 +18,6 @@ LOG_TEXTS = {
     "cancelled handover": "handover is cancelled",
     "defragmentation": "store defragments blocks",
     "synced move of a migration": "stopped for the move to another node",
-    "shortage of CPU time": "lacks_cpu=true",
     "learner": "slow member becomes a learner",
     "learner that may join": "learner is ready to join",
     "eviction": "was evicted because",
