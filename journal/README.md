@@ -80,7 +80,7 @@ The [bug reports](bugs/README.md) have their own index.
 | [Shared reads of a base](shared-reads.md) | The checks of clones share a read of their base only if it began after them. |
 | [A forwarded write that is sent again](repeated-writes.md) | How a write that a migration sends again is kept from taking effect twice. |
 | [Direct copies between replicas](direct-copies.md) | The target fetches blocks into memory, and the controller's repair names their checksums, so the copy link needs no order and no trust. |
-| [A member whose host lacks CPU time](cpu-shortage.md) | Stolen time preceded most evictions on noisy VMs, so a replica node reports its shortage, and the controllers wait for it. |
+| [A member whose host lacks CPU time](cpu-shortage.md) | Stolen time preceded most evictions on noisy VMs, so a replica node reports its shortage, and the controllers wait for it. A real fault on such a host is then found late. |
 
 ## The manager and operations
 
@@ -119,7 +119,7 @@ The [bug reports](bugs/README.md) have their own index.
 | [Encryption at rest](encryption.md) | The shard encrypts at admission, because a router exists before any manager has sent the key. |
 | [The fleet page, and the forecast of full disks](fleet-page.md) | Static files call the public API. The forecast takes the lower rate of two half windows, so an import raises no alarm. |
 | [The manager in a burst](manager-overload.md) | In a burst, one unfair lock made running nodes time out. Heartbeats now wait in a fair queue that commits bypass. |
-| [The fleet on 60 VMs, with direct copies](fleet-third-run.md) | The questions about CPU shortage, direct copies and restarts that need separate hosts. |
+| [The fleet on 60 VMs, with direct copies](fleet-third-run.md) | No flushed write was lost, and in one window volumes spent less time below three copies than in release 0.5.0. A rack's repair is now limited by the cores, and a capped disk delays flushes longer than before. |
 
 ## Clients
 
