@@ -29,6 +29,7 @@ All or part of each is a [known issue](../../docs/known-issues.md).
 - [Equally slow disks evicted members in a takeover, and no rebuild finished](slow-disks-in-takeover.md)
 - [Sustained writes miss the latency target, and have evicted working replicas](sustained-load.md)
 - [On exhausted disks, reads waited behind a write, and a trim evicts members](trim-evicts-full-members.md)
+- [An unmarked copy of the metadata undoes a resize, or blocks a migration's commit (open)](unmarked-metadata-undoes-commands.md)
 - [A recovery forgets a volume that has never served (open)](unserved-volume-is-forgotten.md)
 
 ## Undetectable in part
