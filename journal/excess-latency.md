@@ -84,7 +84,7 @@ On 60 VMs whose pings had a median of 2 to 5 ms and a p99 of 50 ms, members with
 - One late ping of another member restarted the 600 ms. The reference is now the lowest of each member's last four pings, since the suspect is judged by its lowest too.
 - A comparison that such a ping had decided excused the link for 30 s. That now needs a queue of 32 blocks on the link, without which there is nothing to excuse.
 
-In the simulator, with a mean round trip of 4 to 5 ms, four seeds took 3.2, 3.6, 1.9 and 5.9 s before, and 1.5, 0.9, 0.8 and 0.9 s with both changes. They were not timed apart, and have not run on those VMs.
+In the simulator, with a mean round trip of 4 to 5 ms, four seeds took 3.2, 3.6, 1.9 and 5.9 s before, and 1.5, 0.9, 0.8 and 0.9 s with both changes. They were not timed apart, and [the next run on such VMs](fleet-third-run.md#other-cases) had both.
 
 ## A comparison that a stall decides
 

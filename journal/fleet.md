@@ -124,4 +124,4 @@ With 100 servers on a busy VM, the phase took 74 s before and 28 s after, in one
 | 1,000 servers with the default rings, after the third row | The phase `start` had not ended at a limit of 200 s. |
 
 In the first row, the ten racks of replica nodes took 12 s. The 400 controller steps took 0.2 s each at first, and about 0.9 s once the VM lost 64% of its time to its host.
-Giving the controllers the racks of their servers would make those ten steps. **So the test has not passed with its default options.**
+Giving the controllers the racks of their servers would make those ten steps. **So the test had not passed with its default options.** It has since, after [changes to the manager](manager-overload.md).
