@@ -31,6 +31,7 @@ The [bug reports](bugs/README.md) have their own index.
 | [The slowest writes at high rates](slow-writes.md) | A tracer charges each slow write to its cause. One shard became the default, and the main gain is that a busy volume's threads poll, so that they keep their cores. |
 | [The CPU time of light volumes](light-volumes.md) | Holding a single write for the next saves 40% of the cores of 15 light volumes. A model of the messages alone takes 3.7 cores. |
 | [The CPU time of the main job, of a commit and of encryption](cpu-time.md) | A store on tmpfs runs its journal itself, which saves two of six cores at depth 1. The supposed cost of encryption was mostly the order of the trials, and the target of 2.9 cores is missed. |
+| [The last trials of 0.6.0](final-trials.md) | A p99 of 5 ms at 80,000 writes/s did not recur on a quiet VM, and no revert changed it. Whether 256,000 writes/s hold depends on the VM's host. |
 
 ## The store and its disk
 

@@ -64,6 +64,9 @@ and at most 560 KiB for a replica. Random reads of every clone then matched.
 
 A second attempt at full size, with the limit on seeds and at a load average of 100, was stopped after 7.5 minutes. Its first 50 clones were still being rebalanced.
 
+With direct copies, `scripts/time-clones loss drain refill` ran to its end at full size, beside the test suite. The loss settled in 1 s, the drain in 29 s and the rebalancing in 24 s. The 11 disks then had 50 to 56 replicas and at most 2,099 MiB each,
+a replica added at most 656 KiB, and the reads of every clone matched. Under that load, a creation took a median of 52 ms and at most 144.
+
 A Linux guest booted under QEMU from two clones of an imported, compressed qcow2 file, through SeaBIOS and SYSLINUX. Each verified a file of 20 MiB on its ext4 root,
 and kept its own count of boots. That passed again on 57c6e66a with the [balancer's fix](bugs/truncated-task-loads.md), over NBD, with clones twice as large as the image. `experiments/boot_image_clones.py` now repeats such a boot, with raw data in place of ext4, and passed on 2fed9ee5.
 
